@@ -31,8 +31,10 @@ void CachedRouteReader::start_read() {
   read.backend.emplace(workload, process_.environment, options_).table = cached_table_;
   const auto key = static_cast<RowKey>(process_.get_random().draw_below(kHotKeyCount));
   read.scan.emplace(*read.backend, make_point_read(*read.backend, key),
-                    [&](const Result<void>& result) {
-                      if (!result) workload.check_error("read", result.error());
+                    [&, min_snapshot = workload.max_read_timestamp](const Result<void>& result) {
+                      if (!result)
+                        workload.check_read_error("read", result.error(), *cached_table_,
+                                                  min_snapshot);
                       read.is_finished = true;
                     });
 }

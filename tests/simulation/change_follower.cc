@@ -30,11 +30,11 @@ void ChangeFollower::schedule_batch() {
 
 Callback<void> ChangeFollower::make_final_callback() {
   return [this](const Result<void>& result) {
-    // A delayed request of a crashed follower can create or drop the consumer.
-    if (!result && result.error().code != ErrorCode::kAlreadyExists &&
-        result.error().code != ErrorCode::kNotFound) {
-      workload_.check_error("consumer", result.error());
-    }
+    const bool follows_delayed_request =
+        !result &&
+        ((result.error().code == ErrorCode::kAlreadyExists && copy_.creation_request_count > 1) ||
+         (result.error().code == ErrorCode::kNotFound && copy_.has_requested_drop));
+    if (!result && !follows_delayed_request) workload_.check_error("consumer", result.error());
     schedule_batch();
   };
 }
@@ -45,12 +45,15 @@ void ChangeFollower::open_batch() {
   if (!copy_.batch_lease_time) copy_.batch_lease_time = workload_.simulation.get_time();
   Client& client = process_.client;
   client.open_change_batch(process_.table, consumer_name_, [&](const Result<ChangeBatch>& batch) {
-    if (!batch && batch.error().code == ErrorCode::kNotFound) {
+    if (!batch && batch.error().code == ErrorCode::kNotFound &&
+        (!copy_.has_opened_batch || copy_.has_requested_drop)) {
+      ++copy_.creation_request_count;
       client.create_consumer(process_.table, consumer_name_, retention_, make_final_callback());
       return;
     }
     if (!batch) return make_final_callback()(std::unexpected(batch.error()));
     batch_ = *batch;
+    copy_.has_opened_batch = true;
     if (!batch_.since) {
       copy_.rows.clear();
     } else if (batch_.since != copy_.timestamp && batch_.until != copy_.timestamp) {
@@ -118,11 +121,12 @@ void ChangeFollower::finish_batch() {
 void ChangeFollower::handle_scan_error(const Error& error) {
   if (error.code != ErrorCode::kSnapshotTooOld)
     return make_final_callback()(std::unexpected(error));
-  ++workload_.statistics["changes.too_old"];
   const Duration lease_age =
       workload_.simulation.get_time() - copy_.position_lease_time.value_or(*copy_.batch_lease_time);
-  if (lease_age * workload_.max_clock_rate < retention_ - 1s && !workload_.scenario.has_truncation)
-    return workload_.report_violation(fmt::format("a consumer lost its history: {}", error));
+  workload_.check_read_error("changes", error, *process_.table,
+                             batch_.since ? batch_.since : batch_.until,
+                             /*is_leased=*/lease_age * workload_.max_clock_rate < retention_ - 1s);
+  copy_.has_requested_drop = true;
   process_.client.drop_consumer(process_.table, consumer_name_, make_final_callback());
 }
 

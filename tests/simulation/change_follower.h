@@ -16,6 +16,10 @@ struct TableCopy {
   std::optional<MonotonicTime> batch_lease_time;
   /// The end of the last batch that was applied completely.
   Timestamp timestamp;
+  /// A delayed request can create or drop the consumer at any time after it was sent.
+  size_t creation_request_count = 0;
+  bool has_requested_drop = false;
+  bool has_opened_batch = false;
 };
 
 class ChangeFollower {

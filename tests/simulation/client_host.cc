@@ -69,6 +69,7 @@ void ClientHost::schedule_restart() {
     if (workload_.is_stopped) return;
     if (workload_.has_had_failure) {
       start_shared_clients(process_->environment);
+      workload_.record_failure();
       ++workload_.statistics["fault.shared_client_restart"];
     }
     schedule_restart();

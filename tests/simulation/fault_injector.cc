@@ -50,6 +50,7 @@ void FaultInjector::supervise_processes() {
     return !simulation_.get_machine(host_name).is_running() &&
            (!is_injecting_ || simulation_.get_time() >= restart_times_[host_name]);
   };
+  if (workload_.has_had_failure && is_any_fault_in_effect()) workload_.record_failure();
   for (SimulatedNode* node : nodes_) {
     if (is_due(node->get_host_name())) restart_node(*node);
     if (node->get_server() != nullptr && node->get_server()->is_ready()) {
@@ -61,6 +62,14 @@ void FaultInjector::supervise_processes() {
   }
   simulation_.schedule_task(draw_duration(random_, kSupervisionInterval),
                             [this] { supervise_processes(); });
+}
+
+bool FaultInjector::is_any_fault_in_effect() const {
+  // Replicas can wait for a destroyed disk until the operator trusts theirs.
+  return has_destroyed_data_ || undo_tasks_.size() > armed_power_loss_count_ ||
+         !std::ranges::all_of(host_names_, [this](const std::string& host_name) {
+           return simulation_.get_machine(host_name).is_running();
+         });
 }
 
 void FaultInjector::restart_node(SimulatedNode& node) {
@@ -152,8 +161,14 @@ void FaultInjector::schedule_fault() {
     const FaultKind kind = draw_element(random_, workload_.scenario.faults);
     ++workload_.statistics[fmt::format("fault.{}", kind)];
     spdlog::info("fault: {}", kind);
-    workload_.has_had_failure |= kind != FaultKind::kClockJump && kind != FaultKind::kClockDrift &&
-                                 kind != FaultKind::kServerMode;
+    if (kind != FaultKind::kClockJump && kind != FaultKind::kClockDrift &&
+        kind != FaultKind::kServerMode) {
+      workload_.has_had_failure = true;
+      workload_.record_failure();
+    }
+    workload_.has_had_full_disk |= kind == FaultKind::kFullDisk;
+    workload_.has_had_disk_failure |=
+        kind == FaultKind::kHungDisk || kind == FaultKind::kFileErrors;
     inject_fault(kind);
     schedule_fault();
   });
@@ -379,6 +394,7 @@ void FaultInjector::inject_disk_fault(FaultKind kind) {
   SimulatedMachine& machine = draw_node().get_machine();
   if (kind == FaultKind::kPowerLossWithinFileOperation) {
     machine.cut_power_after(1 + random_.draw_below(draw_element<uint64_t>(random_, {8, 60})));
+    ++armed_power_loss_count_;
     schedule_undo(1h, [&machine] { machine.cut_power_after(0); });
   } else if (kind == FaultKind::kFullDisk) {
     machine.set_copy_on_write(random_.draw_bool(0.3));

@@ -52,6 +52,7 @@ class FaultInjector {
   };
 
   void supervise_processes();
+  bool is_any_fault_in_effect() const;
   void restart_node(SimulatedNode& node);
   void save_disk_images();
   void schedule_fault();
@@ -111,6 +112,8 @@ class FaultInjector {
   std::set<std::string> started_hosts_;
   std::map<uint64_t, Task> undo_tasks_;
   uint64_t last_undo_id_ = 0;
+  /// These have an undo task, but no effect while their machine runs.
+  size_t armed_power_loss_count_ = 0;
   size_t pending_mode_change_count_ = 0;
   bool is_injecting_ = false;
   bool has_server_modes_ = false;

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "common/data/row_operation.h"
@@ -69,6 +70,18 @@ struct SnapshotRecord {
   MonotonicTime end_time;
 };
 
+/// A read or a lease that failed with kSnapshotTooOld.
+struct RejectedSnapshot {
+  /// The snapshot is at or above this.
+  Timestamp min_timestamp;
+  /// Null if a lease held the snapshot.
+  std::optional<Duration> history_window;
+  /// It read the table to which History::truncation_timestamp applies.
+  bool is_truncatable = false;
+  MonotonicTime end_time;
+  std::string description;
+};
+
 /// An interval in which no tablet server could reach another.
 struct Outage {
   MonotonicTime start_time;
@@ -82,6 +95,7 @@ struct History {
   std::deque<ReadRecord> reads;
   std::vector<Outage> outages;
   std::vector<SnapshotRecord> snapshots;
+  std::vector<RejectedSnapshot> rejected_snapshots;
   /// If set, the keys below truncated_key_count were removed directly before this timestamp.
   Timestamp truncation_timestamp;
   size_t truncated_key_count = key_count;

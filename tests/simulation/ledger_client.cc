@@ -135,7 +135,14 @@ void LedgerClient::check_error(std::string_view operation, const Error& error) {
       ledger_.changes_catalog &&
       (code == ErrorCode::kSchemaMismatch || code == ErrorCode::kConflict ||
        code == ErrorCode::kOutcomeUnknown);
-  if (follows_catalog_change || (code == ErrorCode::kOutcomeUnknown && workload_.has_faults())) {
+  // journal/bugs/open/hot-rows-time-out-with-many-sessions.md. Fault injection sites and
+  // SingleVoterMover delay the steps of commits.
+  const bool has_waited_for_delayed_commits =
+      code == ErrorCode::kTimedOut && error.message.contains("uses the same rows") &&
+      workload_.scenario.client.default_timeout <= 2s && workload_.has_faults() &&
+      (workload_.scenario.simulation.injects_faults || workload_.scenario.replication_factor == 1);
+  if (follows_catalog_change || has_waited_for_delayed_commits ||
+      (code == ErrorCode::kOutcomeUnknown && workload_.has_faults())) {
     ++workload_.statistics[fmt::format("error.{}.{}", operation, get_error_name(code))];
   } else {
     workload_.check_error(operation, error);
@@ -152,9 +159,11 @@ void LedgerClient::read_rows(LedgerRead read,
   read.start_time = workload_.simulation.get_time();
   read_ledger(client_, ledger_, std::move(read), random_.draw_bool(0.3),
               draw_element(random_, {ReplicaPreference::kLeader, ReplicaPreference::kFollower}),
-              [this, on_rows = std::move(on_rows)](Result<LedgerRead> result) mutable {
+              [this, min_snapshot = workload_.max_read_timestamp,
+               on_rows = std::move(on_rows)](Result<LedgerRead> result) mutable {
                 if (!result) {
-                  workload_.check_error("ledger_read", result.error());
+                  workload_.check_read_error("ledger_read", result.error(), *ledger_.tables[0],
+                                             min_snapshot);
                   return schedule_operation();
                 }
                 ++workload_.statistics["ledger.read"];
@@ -266,8 +275,11 @@ void LedgerClient::write_natively(WriteSession& session, LedgerKey key, Task on_
 // The read tends to wait for the decision. The writer is another client, which does not know its
 // timestamp.
 void LedgerClient::follow_commit(LedgerKey read_key, LedgerKey written_key) {
-  auto on_rows = [this, written_key](Result<LedgerRead> read) {
-    if (!read) return workload_.check_error("ledger_read", read.error());
+  auto on_rows = [this, written_key,
+                  min_snapshot = workload_.max_read_timestamp](Result<LedgerRead> read) {
+    if (!read)
+      return workload_.check_read_error("ledger_read", read.error(), *ledger_.tables[0],
+                                        min_snapshot);
     read->end_time = workload_.simulation.get_time();
     ledger_.history.reads.push_back(*std::move(read));
     if (!workload_.is_stopped) write_natively(*follow_up_session_, written_key, [] {});

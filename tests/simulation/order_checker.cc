@@ -41,6 +41,30 @@ Result<void> check_pairs(Operations predecessors, Operations successors, auto is
   return {};
 }
 
+Result<void> check_rejections(const History& history, Operations snapshots) {
+  std::erase_if(snapshots, [](const Operation& snapshot) { return !snapshot.timestamp; });
+  std::ranges::stable_sort(snapshots, {}, &Operation::start_time);
+  for (const RejectedSnapshot& rejected : history.rejected_snapshots) {
+    if (rejected.is_truncatable && rejected.min_timestamp < history.truncation_timestamp) continue;
+    if (!rejected.history_window) {
+      return make_error(ErrorCode::kInternal, "P3: a leased snapshot was rejected: at {:.6f}: {}",
+                        get_seconds(rejected.end_time), rejected.description);
+    }
+    const auto next =
+        std::ranges::upper_bound(snapshots, rejected.end_time, {}, &Operation::start_time);
+    if (next == snapshots.end() ||
+        next->timestamp > add_duration(rejected.min_timestamp, *rejected.history_window)) {
+      continue;
+    }
+    return make_error(ErrorCode::kInternal,
+                      "P3: a snapshot within the history window was rejected:\n"
+                      "  T>={} at {:.6f}: {}\n  {}",
+                      rejected.min_timestamp, get_seconds(rejected.end_time), rejected.description,
+                      describe_operation(*next));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<void> check_real_time_order(const History& history, const LedgerHistory& ledger) {
@@ -73,7 +97,9 @@ Result<void> check_real_time_order(const History& history, const LedgerHistory& 
                               "P3: a snapshot includes a write that began after it was taken"));
   RETURN_IF_ERROR(check_pairs(writes, snapshots, std::less_equal(),
                               "P2: a snapshot misses a write that was acknowledged earlier"));
-  return check_pairs(reads, snapshots, std::less_equal(), "P2: a snapshot precedes an earlier one");
+  RETURN_IF_ERROR(
+      check_pairs(reads, snapshots, std::less_equal(), "P2: a snapshot precedes an earlier one"));
+  return check_rejections(history, std::move(snapshots));
 }
 
 }  // namespace nyala::simulation

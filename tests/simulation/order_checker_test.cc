@@ -47,6 +47,25 @@ TEST_F(OrderCheckerTest, accepts_ascending_timestamps_and_failed_writes) {
   EXPECT_EQ(find_violation(), "");
 }
 
+TEST_F(OrderCheckerTest, accepts_a_rejected_snapshot_only_beyond_the_history_window) {
+  const Timestamp timestamp{10};
+  history_.rejected_snapshots.push_back({timestamp, std::chrono::seconds(2), true, advance_time()});
+  add_snapshot(add_duration(timestamp, std::chrono::seconds(2)).value);
+  EXPECT_THAT(find_violation(), StartsWith("P3: a snapshot within the history window"));
+  ++history_.snapshots[0].timestamp.value;
+  EXPECT_EQ(find_violation(), "");
+}
+
+TEST_F(OrderCheckerTest, accepts_a_rejected_lease_only_below_the_truncation_of_its_table) {
+  history_.rejected_snapshots.push_back({{10}, std::nullopt, true, advance_time()});
+  history_.truncation_timestamp = {10};
+  EXPECT_THAT(find_violation(), StartsWith("P3: a leased snapshot"));
+  history_.truncation_timestamp = {11};
+  EXPECT_EQ(find_violation(), "");
+  history_.rejected_snapshots[0].is_truncatable = false;
+  EXPECT_THAT(find_violation(), StartsWith("P3: a leased snapshot"));
+}
+
 TEST_F(OrderCheckerTest, rejects_a_reversal_unless_the_writes_overlap) {
   const WriteRecord& first = add_write(20);
   WriteRecord& second = add_write(20);

@@ -44,8 +44,12 @@ void OrderProber::continue_chain(int remaining_count) {
   }
   probe.is_busy = true;
   const auto make_callback = [&](std::string_view operation) {
-    return [=, this, &probe](const auto& result) {
-      if (!result) workload_.check_error(operation, result.error());
+    return [=, this, &probe, min_snapshot = workload_.max_read_timestamp](const auto& result) {
+      if (!result && operation == "read") {
+        workload_.check_read_error(operation, result.error(), *process_.table, min_snapshot);
+      } else if (!result) {
+        workload_.check_error(operation, result.error());
+      }
       process_.environment.get_loop().post_task([=, this, &probe] {
         probe.is_busy = false;
         continue_chain(remaining_count - 1);

@@ -26,15 +26,18 @@ void QueryRunner::start_query(const Snapshot& snapshot) {
   const RandomQuery query = draw_query(workload.query_tables, process_.get_random());
   const OperationId id = process_.client.run_query(
       workload.query_handles, query.plan, {.snapshot = snapshot, .thresholds = query.thresholds},
-      [this, &workload, query](const Result<QueryResult>& result) {
+      [this, &workload, query, timestamp = snapshot.timestamp](const Result<QueryResult>& result) {
         schedule_query();
-        // A spill may meet a full disk.
+        // Only a fault injection site makes a query spill, and only a full disk rejects that.
         if (!result && result.error().code == ErrorCode::kLimitExceeded &&
-            workload.scenario.simulation.injects_faults) {
+            workload.scenario.simulation.injects_faults && workload.has_had_full_disk &&
+            result.error().message.contains("spill files")) {
           ++workload.statistics["error.query.LIMIT_EXCEEDED"];
           return;
         }
-        if (!result) return workload.check_error("query", result.error());
+        if (!result)
+          return workload.check_read_error("query", result.error(), *workload.query_handles[0],
+                                           timestamp);
         ++workload.statistics[result->attempt_count > 1 ? "queries.repeated" : "queries"];
         if (const Result<void> checked = check_query_result(query, *result); !checked) {
           workload.report_violation(checked.error().message);

@@ -208,8 +208,9 @@ void Reader::run_step() {
   RecordedScan::Request request = draw_request();
   if (choice < 0.25) request.batch_delay = draw_element<Duration>(random_, {20ms, 500ms});
   const bool is_repeated = request.record.aggregate && !request.uses_key_list && choice > 0.7;
+  const Timestamp min_snapshot = workload_.max_read_timestamp;
   scan_ = std::make_unique<RecordedScan>(process_, request, [=, this](Result<void> result) {
-    if (!result) workload_.check_error("read", result.error());
+    if (!result) workload_.check_read_error("read", result.error(), *process_.table, min_snapshot);
     const Timestamp timestamp = result && is_repeated ? scan_->get_timestamp() : Timestamp{};
     timestamp ? repeat_aggregate(request, timestamp, 3) : schedule_step();
   });
@@ -257,7 +258,7 @@ void Reader::start_transaction() {
     auto on_lease = [this, start_time,
                      snapshot = *snapshot](Result<std::unique_ptr<SnapshotLease>> lease) {
       if (!lease) {
-        workload_.check_error("lease", lease.error());
+        workload_.check_read_error("lease", lease.error(), *process_.table, snapshot.timestamp);
         return schedule_step();
       }
       lease_ = *std::move(lease);
@@ -292,16 +293,12 @@ void Reader::read_in_transaction(const Snapshot& snapshot, MonotonicTime start_t
 
 void Reader::check_result(const Result<void>& result, Timestamp timestamp, bool is_held) {
   if (result) return;
-  if (result.error().code != ErrorCode::kSnapshotTooOld) {
-    return workload_.check_error("read", result.error());
-  }
-  ++workload_.statistics["read.too_old"];
-  const bool is_in_window =
-      workload_.get_age(timestamp) < workload_.scenario.history_window - kClockTolerance;
-  if ((is_held || (is_in_window && !workload_.scenario.has_wrong_clocks())) &&
-      !workload_.scenario.has_truncation) {
-    workload_.report_violation(fmt::format("a {} snapshot was refused: {}",
-                                           is_in_window ? "recent" : "leased", result.error()));
+  workload_.check_read_error("read", result.error(), *process_.table, timestamp, is_held);
+  // During faults, the next snapshot can come too late to prove that a rejection was wrong.
+  if (result.error().code == ErrorCode::kSnapshotTooOld &&
+      workload_.get_age(timestamp) < workload_.scenario.history_window - kClockTolerance &&
+      !workload_.scenario.has_wrong_clocks() && !workload_.scenario.has_truncation) {
+    workload_.report_violation(fmt::format("a recent snapshot was refused: {}", result.error()));
   }
 }
 

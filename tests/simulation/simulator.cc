@@ -143,19 +143,19 @@ class Simulator {
         wait_for_convergence().and_then([&] { return wait_for_splits(); }).and_then([&] {
           return verify_service();
         });
-    if (!convergence && scenario_.has_truncation) return convergence;  // Its timestamp is unknown.
+    if (!convergence && scenario_.has_truncation && !refresh_table()) {
+      return add_context(convergence.error(),
+                         "the history is unchecked, since no master reports its truncation");
+    }
     workload_.history.truncation_timestamp = process_->table->earliest_snapshot;
     if (scenario_.drops_range) {
       workload_.history.truncated_key_count = scenario_.key_count / scenario_.range_count;
     }
     RETURN_IF_ERROR(check_operations());
-    RETURN_IF_ERROR(convergence.and_then([&] { return verify_ledger(); }));
-    Result<void> queried = verify_queries();
-    if (!queried && queried.error().code == ErrorCode::kSnapshotTooOld &&
-        scenario_.has_wrong_clocks()) {
-      queried = verify_queries();  // As in scan_table.
-    }
-    RETURN_IF_ERROR(queried);
+    const Result<void> ledger = verify_ledger();
+    if (!convergence && (ledger || ledger.error().code != ErrorCode::kInternal)) return convergence;
+    RETURN_IF_ERROR(ledger);
+    RETURN_IF_ERROR(verify_queries());
     RETURN_IF_ERROR(verify_repair());
     RETURN_IF_ERROR(verify_timestamp_recovery());
     return check_ddl_enforcement(cluster_, *process_);
@@ -441,10 +441,14 @@ class Simulator {
     return wait_for_convergence();
   }
 
-  /// Reads every row from followers, increments it, and reads it from the leaders.
   /// Queries may fail during the faults, but not after them.
   Result<void> verify_queries() {
     if (workload_.query_tables.empty()) return {};
+    return read_latest_snapshot(*workload_.query_handles[0],
+                                [&](Timestamp& timestamp) { return run_queries(timestamp); });
+  }
+
+  Result<void> run_queries(Timestamp& timestamp) {
     Client& client = process_->client;
     std::vector<SnapshotTarget> targets;
     for (const TableHandle& table : workload_.query_handles) targets.push_back({table});
@@ -452,6 +456,7 @@ class Simulator {
                      run_operation<Snapshot>("the final queries' snapshot", [&](auto on_result) {
                        client.get_latest_snapshot(targets, on_result);
                      }));
+    timestamp = snapshot.timestamp;
     for (int index = 0; index < 4; ++index) {
       const RandomQuery query = draw_query(workload_.query_tables, process_->get_random());
       ASSIGN_OR_RETURN(const QueryResult result,
@@ -465,12 +470,18 @@ class Simulator {
     return {};
   }
 
-  Result<void> verify_service() {
-    injector_->break_lasting_link({"admin"});
+  Result<void> refresh_table() {
     ASSIGN_OR_RETURN(process_->table,
                      run_operation<TableHandle>("the final open_table", [&](auto on_result) {
                        process_->client.open_table(process_->table->id, on_result);
                      }));
+    return {};
+  }
+
+  /// Reads every row from followers, increments it, and reads it from the leaders.
+  Result<void> verify_service() {
+    injector_->break_lasting_link({"admin"});
+    RETURN_IF_ERROR(refresh_table());
     RETURN_IF_ERROR(scan_table(ReplicaPreference::kFollower));
     RETURN_IF_ERROR(run_operation<void>(
         "the final write", [&](auto on_result) { increment_all_rows(*process_, on_result); }));
@@ -478,25 +489,32 @@ class Simulator {
   }
 
   Result<void> scan_table(ReplicaPreference preference) {
-    const auto run_scan = [&] {
+    return read_latest_snapshot(*process_->table, [&](Timestamp& timestamp) {
       RecordedScan::Request request = make_full_scan(*process_);
       request.options.replica_preference = preference;
-      return run_operation<void>("the final scan", [&](auto on_result) {
+      const Result<void> result = run_operation<void>("the final scan", [&](auto on_result) {
         final_scan_.emplace(*process_, std::move(request), on_result);
       });
-    };
-    const Result<void> result = run_scan();
+      timestamp = final_scan_->get_timestamp();
+      return result;
+    });
+  }
+
+  /// `read` stores the timestamp of its snapshot in its argument.
+  template <class Read>
+  Result<void> read_latest_snapshot(const Table& table, Read read) {
+    Timestamp first_timestamp;
+    const Result<void> result = read(first_timestamp);
     if (result || result.error().code != ErrorCode::kSnapshotTooOld ||
         !scenario_.has_wrong_clocks()) {
       return result;
     }
     // The clocks are still wrong, and cluster time jumps when the wrong ones become a server's
     // median. The rejection is correct only if such a jump passed the whole history window.
-    const Timestamp rejected_timestamp = final_scan_->get_timestamp();
-    RETURN_IF_ERROR(run_scan());
+    Timestamp second_timestamp;
+    RETURN_IF_ERROR(read(second_timestamp));
     const bool has_expired =
-        rejected_timestamp &&
-        final_scan_->get_timestamp() > add_duration(rejected_timestamp, scenario_.history_window);
+        first_timestamp && second_timestamp > add_duration(first_timestamp, table.history_window);
     return has_expired ? Result<void>() : result;
   }
 

@@ -35,11 +35,13 @@ void SingleVoterMover::start_move() {
 
 // Without the masters, a learner is not promoted.
 void SingleVoterMover::pause_masters() {
+  process_.workload.record_failure();
   for (const SimulatedNode& node : cluster_.get_masters()) node.get_machine().set_paused(true);
   schedule_step(500ms, 1500ms, &SingleVoterMover::restart_source);
 }
 
 void SingleVoterMover::restart_source() {
+  process_.workload.record_failure();
   source_->get_machine().kill_process();
   start_deadline_ = cluster_.get_simulation().get_time() + 5s;
   wait_for_start();
@@ -47,6 +49,7 @@ void SingleVoterMover::restart_source() {
 
 // The source then campaigns, and cannot write its new term.
 void SingleVoterMover::wait_for_start() {
+  process_.workload.record_failure();
   const bool is_ready = source_->get_server() != nullptr && source_->get_server()->is_ready();
   if (!is_ready && cluster_.get_simulation().get_time() < start_deadline_) {
     return schedule_step(200us, 400us, &SingleVoterMover::wait_for_start);
@@ -54,6 +57,7 @@ void SingleVoterMover::wait_for_start() {
   source_->get_machine().set_disk_delay(1s);
   source_->get_machine().set_copy_on_write(true);
   source_->get_machine().set_disk_full(true);
+  process_.workload.has_had_full_disk = true;
   schedule_step(300ms, 900ms, &SingleVoterMover::kill_source);
 }
 
@@ -86,6 +90,7 @@ void SingleVoterMover::set_source_mode(pb::ServerMode mode) {
 
 void SingleVoterMover::undo_faults() {
   if (source_ == nullptr) return;
+  process_.workload.record_failure();
   source_->get_machine().set_disk_full(false);
   source_->get_machine().set_disk_delay({});
   for (const SimulatedNode& node : cluster_.get_tservers()) node.get_machine().set_paused(false);

@@ -12,7 +12,8 @@ constexpr ColumnId kVersionColumnId{2};
 constexpr uint64_t kKeyCount = 200;
 /// An event is up to this many versions older than the newest.
 constexpr uint64_t kMaxLateness = 3000;
-constexpr std::chrono::days kLongRetention{3660};
+/// Longer than any run, and shorter than a step of cluster time, which must not count.
+constexpr std::chrono::hours kLongRetention{2};
 
 bool is_deletion(int64_t version) { return version % 3 == 0; }
 
@@ -98,13 +99,13 @@ void VersionedWriter::record_acknowledgment() {
 }
 
 void VersionedWriter::read_rows() {
-  if (state_.table->schema.tombstone_retention != kLongRetention) return schedule_step();
   process_.client.collect_rows(
       state_.table, check_ok(make_projection_plan(state_.table->schema, {})), {},
-      [this,
+      [this, min_snapshot = process_.workload.max_read_timestamp,
        acknowledged_versions = state_.acknowledged_versions](const Result<ScanResult>& result) {
         result ? check_rows(*result, acknowledged_versions)
-               : process_.workload.check_error("read", result.error());
+               : process_.workload.check_read_error("read", result.error(), *state_.table,
+                                                    min_snapshot);
         schedule_step();
       });
 }
@@ -117,6 +118,11 @@ void VersionedWriter::check_rows(const ScanResult& result,
       live_versions[batch.columns[0].get_int64(row)] = batch.columns[1].get_int64(row);
   }
   for (const auto& [key, min_version] : acknowledged_versions) {
+    // After the expiry of its tombstone, a key may have any version.
+    if (state_.table->schema.tombstone_retention != kLongRetention &&
+        state_.sent_deletions[key] >= min_version) {
+      continue;
+    }
     const bool is_live = live_versions.contains(key);
     const int64_t version = is_live ? live_versions[key] : state_.sent_deletions[key];
     if (version >= min_version && is_live != is_deletion(version)) continue;

@@ -3,6 +3,22 @@
 #include "simulation/history_checker.h"
 
 namespace nyala::simulation {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// No operation may time out later than this after the last failure has ended.
+constexpr Duration kMaxRecoveryTime = 8s;
+/// See journal/bugs/open/replicas-reopen-late-after-disk-failures.md.
+constexpr Duration kMaxDiskRecoveryTime = 40s;
+
+/// See journal/bugs/open/write-times-out-during-repeated-splits.md.
+bool can_exceed_short_timeout(const Scenario& scenario) {
+  return scenario.client.default_timeout <= 2s && scenario.simulation.max_network_delay >= 20ms &&
+         (scenario.simulation.injects_faults || scenario.replication_factor == 1);
+}
+
+}  // namespace
 
 void Workload::report_violation(std::string description) {
   if (violation) return;
@@ -18,11 +34,10 @@ void Workload::check_error(std::string_view operation, const Error& error) {
         return true;
       case ErrorCode::kTimedOut:
       case ErrorCode::kUnavailable:
-        // SingleVoterMover has faults of its own.
-        return has_had_failure || scenario.simulation.injects_faults ||
-               (has_faults && scenario.replication_factor == 1);
-      case ErrorCode::kSnapshotTooOld:
-        return has_faults || scenario.has_truncation;
+        return can_exceed_short_timeout(scenario) ||
+               (last_failure_time &&
+                simulation.get_time() - *last_failure_time <=
+                    (has_had_disk_failure ? kMaxDiskRecoveryTime : kMaxRecoveryTime));
       case ErrorCode::kSchemaMismatch:
         return scenario.has_schema_changes;
       case ErrorCode::kSnapshotNotConfirmed:
@@ -42,6 +57,18 @@ void Workload::check_error(std::string_view operation, const Error& error) {
     }
   }();
   if (!is_explained) report_violation(fmt::format("unexpected error in {}: {}", operation, error));
+}
+
+void Workload::check_read_error(std::string_view operation, const Error& error, const Table& table,
+                                Timestamp min_snapshot, bool is_leased) {
+  if (error.code != ErrorCode::kSnapshotTooOld) return check_error(operation, error);
+  ++statistics[fmt::format("error.{}.{}", operation, get_error_name(error.code))];
+  history.rejected_snapshots.push_back(
+      {.min_timestamp = min_snapshot,
+       .history_window = is_leased ? std::nullopt : std::optional(table.history_window),
+       .is_truncatable = table.id == initial_table->id,
+       .end_time = simulation.get_time(),
+       .description = fmt::format("{}: {}", operation, error)});
 }
 
 bool Workload::reserve_write(RowKey key) {

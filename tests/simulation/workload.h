@@ -45,6 +45,12 @@ struct Workload {
   void report_violation(std::string description);
   /// Counts an operation's error, and reports it if the scenario's faults cannot explain it.
   void check_error(std::string_view operation, const Error& error);
+  /// Like check_error, for a read of `table` at or above `min_snapshot`. It records a
+  /// kSnapshotTooOld, which check_real_time_order judges.
+  void check_read_error(std::string_view operation, const Error& error, const Table& table,
+                        Timestamp min_snapshot, bool is_leased = false);
+  /// Notes that a fault which may fail requests is in effect now.
+  void record_failure() { last_failure_time = simulation.get_time(); }
   /// Adds to unresolved_write_counts, unless the checker could not handle another write to `key`.
   bool reserve_write(RowKey key);
   /// The time since `timestamp` on an accurate clock.
@@ -64,11 +70,15 @@ struct Workload {
   VersionedTable versioned_table;
   /// Per key, the writes that are in flight or have an unknown outcome.
   std::vector<uint32_t> unresolved_write_counts;
+  /// Every latest snapshot that is requested from now on is at or above this.
   Timestamp max_read_timestamp;
   /// While set, no new operation starts.
   bool is_stopped = false;
   /// A fault that may fail requests has been injected.
   bool has_had_failure = false;
+  std::optional<MonotonicTime> last_failure_time;
+  bool has_had_full_disk = false;
+  bool has_had_disk_failure = false;
   bool is_timestamp_tablet_replaced = false;
   /// The greatest rate that a monotonic clock has had. It shortens leases by this factor.
   double max_clock_rate = 1;
