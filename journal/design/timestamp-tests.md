@@ -6,7 +6,7 @@ same rate, and the clients left milliseconds between one acknowledgement and the
 ## Regression seeds became scenarios
 
 A seed's events change with the code. With their fixes removed from 0.4.0's successor, the three seeds that were tried (83000007, 83002841 and 83010840) all passed.
-The scenarios that replace them fail. One for seed 1000000620 does not, and none was found that reproduces 102009389 or 106004938. Those three test only the promise.
+The scenarios that replace them fail. One for seed 1000000620 does not, and none was found that reproduces 102009389 or 106004938. Those three test only the promise. [A later review](../results/review-of-fault-tests.md) examined each.
 
 ## Clock rates and suspension
 

@@ -1,0 +1,97 @@
+# Review of changed fault tests
+
+A reader who wrote none of these changes judged whether each old test was wrong, and whether its replacement is as strict.
+
+## Up to 0.5.0
+
+| Change | Verdict | Action |
+|---|---|---|
+| 60e75d1e deleted the bound of 1 s on staging into a small table | The old test was right. It measures virtual time | Restored. Today's code takes 242 to 296 ms in 12 seeds |
+| b3b30348 repeated the final queries after `SNAPSHOT_TOO_OLD` | Too weak: it asked for no proof | As for the final scan, the second snapshot must be over a history window later |
+| 035c93f3 compared versioned rows only with a retention of ten years, and the recorded histories used one year | Too weak: no step of time could reach either, so [that fix](../bugs/fixed/sql-writes/clock-step-expires-tombstones.md) had no random test | The simulator uses 2 hours, below its jumps of 5 hours and 3 weeks. With 1 s, it now checks each key that has no later deletion. The histories' checker uses 1 day again |
+| 1c553edc replaced seeds by scenarios | Right, since a seed does not outlast a change of the code | [Below](#the-three-scenarios) for those that reproduced nothing |
+| 8caab029 let the simulated operator run `trust-disk` in a further case | Right. The manual asks for it there, and the history is checked afterwards. The wait is [an open bug](../bugs/open/limits-of-disk-checks.md) with a strict expected failure | None |
+| 8caab029 skipped the replacement of the timestamp tablet with wrong clocks | Too weak, and it hid a wrong answer | That bug's fix removed the skip. Seeds with replicated tables still omit the phase |
+| 5e4b9b00 deleted the tests of write leases | Right: the leases are gone, and `test_partitioned_commit_order.py` tests the order. That one server can no longer write alone is a documented loss of availability. Only the names of the deleted tests were compared | None |
+| cc0702b4 skipped the check of a new server ID for one parameter | Right. The masters need not know that ID, and the added check that it has no replicas is the promise | None |
+| 43dfb43e gave a scan test one replica, and checked bytes on a full disk | Right. Both restore the test's precondition, and its assertions stay | None |
+| d8948846 dropped the increment from `test_a_query_by_key_shows_the_commit_that_it_waited_for`, and reordered it | The order may change: the older write now gets 40001, which is allowed. The case need not have gone | Restored in the new order. It passes |
+| 0e8ab67b and af3d07a1 expect 40001 where a commit succeeded | Right. The old commits were not serializable, and both outcomes have a test | None |
+| 685ed0af deleted the test that a latest read does not wait | Right: it required the bug | None |
+| 87cf1270, c6d8757e and 4896f140 run less under the sanitizers | Acceptable. The release build runs all of it, and `make sanitizer-test` has the model tests | None |
+| 8640e5f3 no longer combined a small cache with tiny rowsets | It lost coverage. Undoing it failed: of six shards, one took 84 s and three were unfinished after 200 s, on a loaded machine. 80% of the time was still in cache sweeps | Ten short runs have the combination. The slow sweeps remain |
+| 87a1df40 raised `wal_sender_timeout` from 3 to 5 s | Harmless: it delays the takeover, and bounds nothing | None |
+| 416aab14, 9f92fe8e and bcb8da61 wait for a precondition | Right. No assertion changed | None |
+| b51fcb74 accepted any `LIMIT_EXCEEDED` of a query with fault injection sites | Too weak | Only the spill quota, and only after a full disk |
+| f9f2416f accepted a consumer's `ALREADY_EXISTS` and `NOT_FOUND` | Too weak: a lost consumer was silently created again | They need a repeated creation or a requested drop |
+| d1b8a845 and 6a12b926 changed `ImpairmentTest` | Its window is restored, and it has 13 impairments instead of 5. Its larger cluster still has 6 servers instead of 9, and [one other seed](../design/fetch-latency.md) missed its ratio | None. Nine servers were not tried |
+| 6a12b926 removed checks of leaderships and of a slow leader | Restored since. The case with 100 ms between pauses remains, and checks that no peer takes a leadership | None |
+| bb74c16a, 925f4dfa and cdadeb34 excused failures | All were removed with their fixes | None |
+
+### The three scenarios
+
+Each fix was removed from today's code, and the scenarios were run.
+
+| Seed | Result |
+|---|---|
+| 102009389, a snapshot rejected as too far in the future | Covered. Without the server's fetch, `a_server_whose_clock_is_far_behind_accepts_an_issued_snapshot` fails. Without the client's retry too, so does the scenario for this seed |
+| 1000000620, a retry with another server's time | Its scenario still passes without the fix. By reading, the bug cannot occur now: a sole voter fetches from the timestamp tablet before each write, so it is never days behind another server |
+| 106004938, a contended commit that times out | `commits_of_the_same_rows_time_out_behind_a_lossy_link` is a new expected failure. 73 of its 100 commits time out |
+
+## The simulator's exemptions
+
+| Before | Now |
+|---|---|
+| Any timeout after the first failure, or in a seed with fault injection sites or single voters | Until 8 s after the last fault has ended, or after data was destroyed. In 600 seeds, the latest came after 4.9 s |
+| Any `SNAPSHOT_TOO_OLD` of an ordinary operation in a seed with faults | The next latest snapshot must be over a history window later, also with wrong clocks |
+| Any rejected snapshot or lease in a seed with a truncation | Only one of that table, below the truncation |
+| A seed that did not converge had no check of its ledgers, and with a truncation none at all | Both are checked. If no master reports the truncation's timestamp, the failure says so |
+
+Four of about 1,400 seeds then failed, all with timeouts. The checks of snapshots, tombstones, consumers and spills failed in none of 2,000.
+
+| Seeds | Open bug | The exemption that remains |
+|---|---|---|
+| 1490000022 | [Contended commits](../bugs/open/hot-rows-time-out-with-many-sessions.md) | That error with a timeout of 2 s, in seeds with fault injection sites or single voters |
+| 490001487 | [A write during repeated splits](../bugs/open/write-times-out-during-repeated-splits.md) | A timeout of 2 s with messages of up to 20 ms, in the same seeds |
+| 490001698, and by its symptom 490002249 | [Replicas reopen late](../bugs/open/replicas-reopen-late-after-disk-failures.md), which is new | 40 s instead of 8, once a disk has hung or failed |
+
+Each is a part of the former exemption. Without them, any change would have an even chance of failing one of the fixed seeds. Delete each with its bug.
+
+Still too wide: a timeout is accepted during any fault, even one of a single server, and a commit's `OUTCOME_UNKNOWN` in any seed with faults.
+
+## Expected failures
+
+Thirteen were allowed to pass.
+
+| Tests | Now |
+|---|---|
+| Four on disk checks, two on full disks, and the moved tablet | Strict. They have no race. Two got longer timeouts, so that load cannot hide their bugs |
+| `setval` beside `ALTER TABLE` | Strict. An advisory lock replaces its sleeps |
+| The largest rows | Strict. It repeats its writes up to ten times |
+| Prepared work, and the starved server | Strict scenarios in virtual time. The first had only two servers, so the loss of the timestamp tablet's majority alone could make it fail |
+| Packet loss in a large commit | Fixed |
+| [A drop on a full disk](../bugs/open/drop-waits-for-disk-space.md) | Not strict. No schedule was found that shows it |
+
+## Since 0.5.0
+
+Every deleted or modified line of a test up to f037ca57 was read.
+
+| Change | Verdict |
+|---|---|
+| `test_paused_former_consumer_cannot_commit_its_batch` stopped requiring a commit without the masters | The old test was right about availability. 18ae209c has restored it |
+| `test_one_cell_does_not_decide_the_date_order` has 15 days instead of 13 | Right. The old file equals one with a typing error, and now gets a message that names the option |
+| `test_copies_of_a_subquery_choose_the_same_row_among_ties` no longer requires a distributed plan | Right: that plan was the bug. The comparison with PostgreSQL stays |
+| `test_access_begins_with_its_grant` expects 42501 in two cases | Right. The old result was the leak, and every case also has a successful read again |
+| The console's test expects masked literals | Right. It still has markup, in an identifier |
+| `test_commit_without_a_majority_times_out` kills the servers after its statements | Right for `COMMIT`, with the same limits. It no longer covers a `TRUNCATE` without a majority |
+| Two cases of `TRUNCATE` left `test_ddl_ignores_writes_that_it_has_not_excluded` | Right: they required the loss of an acknowledged write. Their replacement accepts an unknown outcome of a native write without any fault, which is too weak |
+| The slow commit with gaps in its pings has half the rows and four times the timeout | Acceptable. It is now a normal test, and failed on 0.5.0 in the one run made |
+| The others | They add cases, rename a table or order rows |
+
+## Untraced seeds
+
+| Seeds | Result |
+|---|---|
+| 340411779, 340411965, 340420116, 340420785 and 340421854 | Their commit was never recorded. All pass at ecfacb85, where seed 340411219 of the same range still fails as recorded. So they failed on another build, and remain unexplained |
+| 720002442 | [Traced and fixed](../bugs/fixed/replication/disk-check-waits-after-wiped-voter.md) before 0.5.0. Only an earlier report lacked the cause |
+| The timeouts and unknown resends from 106,000,000, 370,000,000 and 818,000,000, and 73037897 | Not traced: their commits were not built |
