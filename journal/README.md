@@ -142,6 +142,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Runs that last minutes](results/long-run.md)
 - [The main job and its target](results/main-job.md)
 - [The main job on one machine, with 0.2.0](results/one-machine.md)
+- [Review of changed fault tests](results/review-of-fault-tests.md)
 - [Review of the promises of 0.3.0](results/review-of-the-promises.md)
 - [Scaling, repair and TLS, with 0.2.0 and 0.3.0](results/scaling.md)
 - [Runs on separate machines](results/separate-machines.md)
@@ -175,6 +176,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [A repeated deletion loses a row whose last update has an unavailable value](bugs/open/repeated-deletion-loses-row-with-unavailable-value.md)
+- [A tablet stays unavailable for up to 26 s after its disks work again (open)](bugs/open/replicas-reopen-late-after-disk-failures.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [A resend applies after a recovery has given up a truncated tablet](bugs/open/resend-applies-again-after-recovered-truncation.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)

@@ -55,7 +55,9 @@ Four of about 1,400 seeds then failed, all with timeouts. The checks of snapshot
 | 490001487 | [A write during repeated splits](../bugs/open/write-times-out-during-repeated-splits.md) | A timeout of 2 s with messages of up to 20 ms, in the same seeds |
 | 490001698, and by its symptom 490002249 | [Replicas reopen late](../bugs/open/replicas-reopen-late-after-disk-failures.md), which is new | 40 s instead of 8, once a disk has hung or failed |
 
-Each is a part of the former exemption. Without them, any change would have an even chance of failing one of the fixed seeds. Delete each with its bug.
+Three more met the servers that the final phases stop, which the check had not counted as faults.
+
+Each exemption is a part of the former exemption. Without them, any change would have an even chance of failing one of the fixed seeds. Delete each with its bug.
 
 Still too wide: a timeout is accepted during any fault, even one of a single server, and a commit's `OUTCOME_UNKNOWN` in any seed with faults.
 
@@ -74,7 +76,7 @@ Thirteen were allowed to pass.
 
 ## Since 0.5.0
 
-Every deleted or modified line of a test up to f037ca57 was read.
+Every deleted or modified line of a test up to 9c370e3a was read.
 
 | Change | Verdict |
 |---|---|
@@ -86,6 +88,8 @@ Every deleted or modified line of a test up to f037ca57 was read.
 | `test_commit_without_a_majority_times_out` kills the servers after its statements | Right for `COMMIT`, with the same limits. It no longer covers a `TRUNCATE` without a majority |
 | Two cases of `TRUNCATE` left `test_ddl_ignores_writes_that_it_has_not_excluded` | Right: they required the loss of an acknowledged write. Their replacement accepts an unknown outcome of a native write without any fault, which is too weak |
 | The slow commit with gaps in its pings has half the rows and four times the timeout | Acceptable. It is now a normal test, and failed on 0.5.0 in the one run made |
+| `SplitSurvivorTest` waits 2 s instead of 200 ms for its split | Acceptable: it is a precondition, and no assertion changed |
+| The expected failure of the DDL log measures a backup's size instead of its failure | Right, since such a backup now succeeds |
 | The others | They add cases, rename a table or order rows |
 
 ## Untraced seeds

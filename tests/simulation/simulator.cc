@@ -156,6 +156,7 @@ class Simulator {
     if (!convergence && (ledger || ledger.error().code != ErrorCode::kInternal)) return convergence;
     RETURN_IF_ERROR(ledger);
     RETURN_IF_ERROR(verify_queries());
+    workload_.has_started_final_faults = true;
     RETURN_IF_ERROR(verify_repair());
     RETURN_IF_ERROR(verify_timestamp_recovery());
     return check_ddl_enforcement(cluster_, *process_);

@@ -34,7 +34,7 @@ void Workload::check_error(std::string_view operation, const Error& error) {
         return true;
       case ErrorCode::kTimedOut:
       case ErrorCode::kUnavailable:
-        return can_exceed_short_timeout(scenario) ||
+        return has_started_final_faults || can_exceed_short_timeout(scenario) ||
                (last_failure_time &&
                 simulation.get_time() - *last_failure_time <=
                     (has_had_disk_failure ? kMaxDiskRecoveryTime : kMaxRecoveryTime));

@@ -79,6 +79,8 @@ struct Workload {
   std::optional<MonotonicTime> last_failure_time;
   bool has_had_full_disk = false;
   bool has_had_disk_failure = false;
+  /// The phases after the first checks stop servers, which a slow operation may still meet.
+  bool has_started_final_faults = false;
   bool is_timestamp_tablet_replaced = false;
   /// The greatest rate that a monotonic clock has had. It shortens leases by this factor.
   double max_clock_rate = 1;
