@@ -1,5 +1,7 @@
 #include "tablet/closed_rejection.h"
 
+#include "protocol/closed_tablet_error.h"
+
 namespace nyala {
 
 bool has_final_rows(const StateSummary& summary) {
@@ -28,7 +30,7 @@ std::optional<CommandResult> find_closed_rejection(const TabletState& state,
   if (write == nullptr || write->identity.is_restartable) return std::nullopt;
   const auto recorded = state.get_retry_records().check_write(write->identity, log_time);
   if (recorded && recorded->status != WriteStatus::kOutOfOrder) return std::nullopt;
-  return std::unexpected(make_closed_error());
+  return std::unexpected(make_unapplied_write_error());
 }
 
 }  // namespace nyala

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "io/file/file_copy.h"
 #include "io/resource_errors.h"
+#include "protocol/closed_tablet_error.h"
 #include "tablet/transaction/saved_transactions.h"
 
 namespace nyala {
@@ -562,7 +563,8 @@ std::optional<CommandResult> TabletState::check_write(const WriteCommand& comman
     }
     return CommandReply{*std::move(earlier_result)};
   }
-  if (timestamp >= transactions_.get_close_time()) return std::unexpected(make_closed_error());
+  if (timestamp >= transactions_.get_close_time())
+    return std::unexpected(make_unapplied_write_error());
   if (auto error =
           find_stale_catalog_error(command.identity.applied_catalog_time, catalog_commit_time_)) {
     return std::unexpected(*std::move(error));

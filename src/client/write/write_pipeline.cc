@@ -8,6 +8,7 @@
 #include "client/write/operation_division.h"
 #include "client/write/removed_write_lookup.h"
 #include "common/version_gate.h"
+#include "protocol/closed_tablet_error.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -157,6 +158,14 @@ bool lacks_truncating_ddl(const Submission& submission, const TableRoutes& route
 bool can_move_to_successor(const PendingWrite& write) {
   return write.tablet->successors.size() == 1 && !write.is_ambiguous && has_successor(write) &&
          !lacks_truncating_ddl(*write.submission, *write.tablet->table->routes);
+}
+
+/// Call it once the write's tablet has closed without applying it. The later writes of its queue
+/// to that tablet cannot have applied before it.
+void mark_writes_unapplied(PendingWrite& first_write) {
+  for (PendingWrite* write = &first_write; write != nullptr; write = write->next) {
+    if (write->tablet == first_write.tablet) write->is_ambiguous = false;
+  }
 }
 
 Error make_truncating_ddl_error() {
@@ -791,6 +800,9 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   // A binding is idempotent.
   write.is_ambiguous |= write.state == WriteState::kInFlight && is_ambiguous(code) &&
                         !write.submission->session->is_binding;
+  // A producer's sequence may stem from an earlier process, and needs the archived records.
+  if (is_unapplied_write_error(failure.error) && !write.submission->session->is_restartable)
+    mark_writes_unapplied(write);
   // A write that may have preceded the truncation must not appear again after it.
   if (has_successor(write) && (tablet.is_split() || !write.is_ambiguous))
     return move_to_successors(write);

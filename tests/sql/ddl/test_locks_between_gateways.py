@@ -124,6 +124,17 @@ def test_write_after_truncate_survives(gateway_pair, owner, statements, is_empty
     assert try_statement(owner, "SELECT value FROM t WHERE id = 2") == [(2,)]
 
 
+def test_native_write_that_is_resent_during_a_reload_succeeds(gateway_pair, owner):
+    table = gateway_pair.open_table("t")
+    execute_statements(owner, "BEGIN", "TRUNCATE t")
+    write = gateway_pair.start_call(table.insert, {"id": [2], "value": [2]})
+    # The write's first attempt times out after 250 ms.
+    owner.execute("SELECT pg_sleep(1)")
+    assert try_statement(owner, "COMMIT") in ["COMMIT", "40001"]
+    write.result()
+    assert try_statement(owner, "SELECT value FROM t WHERE id = 2") == [(2,)]
+
+
 def test_reload_commits_beside_writers(gateway_pair, owner):
     table = gateway_pair.open_table("t")
     is_running = True

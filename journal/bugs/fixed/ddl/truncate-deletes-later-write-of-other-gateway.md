@@ -15,6 +15,6 @@ With both, `BEGIN; TRUNCATE; COMMIT` could no longer free a full disk, whose tab
 A write that another server accepts meanwhile is then ordered before the removal, unless a scan follows.
 
 **Cost.** `TRUNCATE` in a block needs the old tablets, and conflicts with DDL on other gateways. It fails with 40001 if an empty table or a partition is written meanwhile, or after
-3 s of idleness. A native write that waits for over 250 ms is sent again, and so ends as `UNKNOWN`. A drop that a query follows needs the tablets.
+3 s of idleness. A native write that waits for over 250 ms is sent again, and so [ended as `UNKNOWN`](reload-fails-native-writers.md). A drop that a query follows needs the tablets.
 
 **Test.** `tests/sql/ddl/test_locks_between_gateways.py`.
