@@ -225,9 +225,10 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
   TabletProgress& progress = progress_[position];
   const ErrorCode code = failure.error.code;
   const MonotonicTime now = context_.scheduler.get_time();
-  if (!progress.first_failure_time || now - call.start_time > 2 * options_.retry_timeout) {
-    progress.first_failure_time = now;
-  }
+  // A long call has worked, unless it has only waited for its snapshot.
+  const bool has_progressed = now - call.start_time > 2 * options_.retry_timeout &&
+                              code != ErrorCode::kTimedOut && code != ErrorCode::kReplicaLagging;
+  if (!progress.first_failure_time || has_progressed) progress.first_failure_time = now;
   const Duration failure_duration = now - *progress.first_failure_time;
   const bool needs_leader =
       options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce;

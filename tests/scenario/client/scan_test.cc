@@ -241,6 +241,26 @@ TEST_F(ClientScanTest, takes_a_new_snapshot_if_its_own_expires_before_the_first_
   EXPECT_EQ(count_rows({.replica_preference = ReplicaPreference::kFollower}), kRowCount);
 }
 
+TEST_F(ClientScanTest, times_out_if_each_attempt_waits_longer_than_its_timeout) {
+  client_options_.default_timeout = 3s;
+  cluster_options_.tserver_count = 5;
+  CreateTable definition = make_count_table(1);
+  definition.replication_factor = 1;
+  start_cluster(std::move(definition));
+  const Snapshot snapshot{add_duration(increment_rows(0, kRowCount), 500ms)};
+  // The leader waits for this write, which its disk does not store.
+  find_leader(0).get_machine().set_disk_delay(1h);
+  const WriteBatch batch = make_increments(0, kRowCount);
+  check_ok(session_->submit_write(table_, {&batch, 1}, {}, [](const auto&) {}));
+  get_simulation().run_for(600ms);
+  std::optional<Result<ScanResult>> result;
+  client_->collect_rows(table_, make_plan(), {snapshot},
+                        [&](auto rows) { result = std::move(rows); });
+  get_simulation().run_for(1min);
+  ASSERT_TRUE(result);
+  EXPECT_EQ(get_error_code(*result), ErrorCode::kTimedOut);
+}
+
 TEST_F(ClientScanTest, hedges_around_a_paused_server) {
   start_with_rows();
   SimulatedNode& leader = find_leader(0);
