@@ -64,6 +64,8 @@ struct TransactionalList {
 struct TransactionDdl {
   TransactionalList<LoggedStatement> statements;
   TransactionalList<PendingChange> changes;
+  /// Tables, each with a time at which the transaction locked a view that writes it.
+  TransactionalList<std::pair<Oid, Timestamp>> view_locks;
   /// From PendingDdl::prepare_commit until the transaction ends.
   std::optional<CatalogCommit> running_commit;
   /// Of the transaction's committed entry if that changes definitions, or 0.
@@ -271,6 +273,13 @@ void record_statement(LoggedStatement statement) {
   get_ddl().statements.append_element(std::move(statement));
 }
 
+void record_view_lock(Oid relation_id) {
+  if (is_catalog_worker() || commits_with_request()) return;
+  const Oid table_id = find_written_table(relation_id);
+  if (pg_call([&] { return is_nyala_relation(table_id); }))
+    get_ddl().view_locks.append_element({table_id, fetch_lock_time(table_id)});
+}
+
 void mark_setval_statement() {
   // A replayed statement that calls setval records nothing.
   if (!get_ddl().statements.elements.empty())
@@ -288,6 +297,9 @@ void record_table_change(Oid relation_id, const std::string& table_name, pb::Tab
   Timestamp lock_time = kMaxTimestamp;
   if (is_removal_or_rename && !is_catalog_worker() && !commits_with_request())
     lock_time = fetch_lock_time(relation_id);
+  for (const auto& [table_id, view_lock_time] : get_ddl().view_locks.elements) {
+    if (table_id == relation_id) lock_time = std::min(lock_time, view_lock_time);
+  }
   get_ddl().changes.append_element({relation_id, std::move(change), lock_time});
 }
 
@@ -361,6 +373,7 @@ void mark_entry_applied(const pb::DdlEntry& entry, uint64_t position) {
 void discard_ddl(SubTransactionId subtransaction_id) {
   get_ddl().statements.discard_subtransaction(subtransaction_id);
   get_ddl().changes.discard_subtransaction(subtransaction_id);
+  get_ddl().view_locks.discard_subtransaction(subtransaction_id);
   roll_back_sequence_changes(subtransaction_id);
 }
 

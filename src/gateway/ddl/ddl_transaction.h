@@ -32,6 +32,9 @@ void release_idle_ddl_lock();
 /// Raises no error.
 bool has_pending_ddl();
 void record_statement(LoggedStatement statement);
+/// Call it once a statement has replaced, renamed or dropped the relation. If that is a view, a
+/// later removal of its table's rows excludes the writes from now on.
+void record_view_lock(Oid relation_id);
 /// Declares that the last recorded statement is the restart of a setval. Raises no error.
 void mark_setval_statement();
 /// `table_name` is the table's name in the cluster before the change.

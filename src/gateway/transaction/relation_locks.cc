@@ -107,6 +107,23 @@ bool is_committed_name_in_use(Oid relation_id) {
 
 }  // namespace
 
+Oid find_written_table(Oid view_id) {
+  const OpenRelation rules(RewriteRelationId, AccessShareLock);
+  // Views can form a cycle.
+  std::set<Oid> visited_ids;
+  Oid relation_id = view_id;
+  while (is_permanent_view(relation_id)) {
+    if (!visited_ids.insert(relation_id).second) return InvalidOid;
+    scan_committed_rows(
+        RewriteRelationId, RewriteRelRulenameIndexId, Anum_pg_rewrite_ev_class, relation_id,
+        [&](HeapTuple rule) {
+          if (static_cast<Form_pg_rewrite>(GETSTRUCT(rule))->ev_type != '0' + CMD_SELECT) return;
+          relation_id = find_base_relation(rule, RelationGetDescr(rules.get_relation()));
+        });
+  }
+  return relation_id == view_id ? InvalidOid : relation_id;
+}
+
 bool has_remaining_write_path(Oid table_id) {
   std::vector<Oid> relation_ids = {table_id};
   for (size_t index = 0; index < relation_ids.size(); ++index) {

@@ -81,6 +81,27 @@ def test_swap_excludes_writers_from_its_first_rename(gateway_pair, owner, name, 
     assert try_statement(owner, "COMMIT") == expected_outcome
 
 
+@pytest.mark.parametrize("removal", ["DROP TABLE t CASCADE", "TRUNCATE t"])
+@pytest.mark.parametrize(
+    "switch",
+    [
+        "CREATE OR REPLACE VIEW outer_view AS TABLE source",
+        "ALTER VIEW outer_view RENAME TO old; CREATE VIEW outer_view AS TABLE source",
+        "DROP VIEW inner_view CASCADE; CREATE VIEW outer_view AS TABLE source",
+    ],
+)
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_removal_excludes_writers_from_the_switch_of_a_view(
+    gateway_pair, owner, switch, removal, is_rolled_back
+):
+    execute_statements(owner, "BEGIN", "SAVEPOINT s", switch)
+    insert_row(gateway_pair, "gateway")
+    if is_rolled_back:
+        owner.execute("ROLLBACK TO s")
+    owner.execute(removal)
+    assert try_statement(owner, "COMMIT") == ("COMMIT" if is_rolled_back else "40001")
+
+
 def test_truncate_and_copy_in_one_query_keeps_a_later_write(gateway_pair, owner):
     owner.execute("DELETE FROM t")
     connection = owner.pgconn

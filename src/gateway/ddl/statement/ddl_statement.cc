@@ -43,6 +43,31 @@ extern "C" {
 namespace nyala {
 namespace {
 
+/// Returns the relations, possibly views, whose name `statement` can free or give another query.
+std::vector<Oid> list_displaced_relations(Node* statement) {
+  std::vector<const RangeVar*> names;
+  if (IsA(statement, ViewStmt) && castNode(ViewStmt, statement)->replace) {
+    names = {castNode(ViewStmt, statement)->view};
+  } else if (IsA(statement, RenameStmt) && castNode(RenameStmt, statement)->subname == nullptr) {
+    names = {castNode(RenameStmt, statement)->relation};
+  } else if (IsA(statement, AlterObjectSchemaStmt)) {
+    names = {castNode(AlterObjectSchemaStmt, statement)->relation};
+  } else if (IsA(statement, DropStmt) && castNode(DropStmt, statement)->removeType == OBJECT_VIEW) {
+    const List* objects = castNode(DropStmt, statement)->objects;
+    for (int index = 0; index < list_length(objects); ++index) {
+      names.push_back(
+          pg_call([&] { return makeRangeVarFromNameList(list_nth_node(List, objects, index)); }));
+    }
+  }
+  std::vector<Oid> relation_ids;
+  for (const RangeVar* name : names) {
+    if (name == nullptr) continue;
+    const Oid id = pg_call([&] { return RangeVarGetRelid(name, NoLock, /*missing_ok=*/true); });
+    if (OidIsValid(id)) relation_ids.push_back(id);
+  }
+  return relation_ids;
+}
+
 Node* find_cluster_statement() { return get_statement_context().ddl.cluster_statement; }
 
 [[noreturn]] void throw_temporary_object_error() {
@@ -270,6 +295,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   const bool has_quota = has_log_quota();
   const std::optional<ProbeResult> probe =
       probe_without_temporary_relations(planned, logged.text, run_planned);
+  const std::vector<Oid> displaced_ids = list_displaced_relations(statement);
   const CommandId first_command_id = advance_command_id();
   const auto run_checked_statement = [&] {
     const NestedContext context;
@@ -292,6 +318,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (advance_command_id() != first_command_id && !removes_only_rows(statement)) {
     if (has_quota) charge_log_quota(logged);
     record_statement(std::move(logged));
+    for (const Oid relation_id : displaced_ids) record_view_lock(relation_id);
   }
   run_scheduled_restarts();
   if (restarts_sequences) restart_owned_sequences(castNode(TruncateStmt, statement));
