@@ -27,6 +27,8 @@ enum class Feature : uint8_t {
   kTaggedFingerprints,
   kMarkEviction,
   kRestoredLogParts,
+  kInvalidatedConsumers,
+  kLostProducerRecords,
 };
 
 struct FeatureDefinition {
@@ -52,6 +54,8 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kTaggedFingerprints, 6, "fingerprints with a definition tag"},
     {Feature::kMarkEviction, 6, "logged evictions of row marks"},
     {Feature::kRestoredLogParts, 6, "restores of a DDL log above 100 MiB"},
+    {Feature::kInvalidatedConsumers, 6, "consumers that a recovery invalidates"},
+    {Feature::kLostProducerRecords, 6, "ranges whose records of producers are lost"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;
