@@ -54,7 +54,9 @@ PolicySnapshots::PolicySnapshots(Relation relation, Timestamp since, Timestamp u
   const auto is_unchanged = [&](const TableHandle& table) {
     return compare_snapshots(table, since_, until_) == TableHistory::kUnchanged;
   };
-  if (!policy.has_dynamic_sql && std::ranges::all_of(policy.tables, is_unchanged)) since_ = until_;
+  if (!policy.has_dynamic_sql && !policy.uses_clock &&
+      std::ranges::all_of(policy.tables, is_unchanged))
+    since_ = until_;
   for (const TableHandle& table : policy.tables) {
     leases_.push_back(get_backend_client().schedule_lease({table}, until_));
     if (since_ != until_) leases_.push_back(get_backend_client().schedule_lease({table}, since_));

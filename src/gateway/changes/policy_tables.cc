@@ -4,9 +4,12 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
+#include <algorithm>
+#include <array>
 #include <string>
 
 #include "gateway/catalog/relation_table.h"
+#include "gateway/ddl/replay/user_code.h"
 #include "gateway/postgres/catalog_scan.h"
 
 extern "C" {
@@ -17,6 +20,7 @@ extern "C" {
 #include <rewrite/rowsecurity.h>
 #include <utils/acl.h>
 #include <utils/catcache.h>
+#include <utils/fmgroids.h>
 }
 
 namespace nyala {
@@ -26,7 +30,16 @@ namespace {
 struct References {
   List* relation_ids = NIL;
   List* function_ids = NIL;
+  bool uses_clock = false;
 };
+
+constexpr std::array<Oid, 6> kClockFunctions = {
+    F_NOW,           F_TRANSACTION_TIMESTAMP, F_STATEMENT_TIMESTAMP, F_CLOCK_TIMESTAMP,
+    F_AGE_TIMESTAMP, F_AGE_TIMESTAMPTZ};
+/// Keywords, and the special inputs of dates other than "now", which is also a function's name.
+constexpr std::array kClockWords = {"current_date", "current_time",   "current_timestamp",
+                                    "localtime",    "localtimestamp", "today",
+                                    "tomorrow",     "yesterday"};
 
 // These four require PostgreSQL mode.
 
@@ -48,6 +61,8 @@ bool add_references(Node* node, void* references) {
     return query_tree_walker(castNode(Query, node), add_references, references,
                              QTW_EXAMINE_RTES_BEFORE);
   }
+  if (IsA(node, SQLValueFunction) && exprType(node) != NAMEOID)
+    static_cast<References*>(references)->uses_clock = true;
   check_functions_in_node(node, add_function, references);
   return expression_tree_walker(node, add_references, references);
 }
@@ -87,6 +102,7 @@ bool add_source_references(std::string_view source, References& references) {
     references.relation_ids =
         pg_call([&] { return list_append_unique_oid(references.relation_ids, relation.oid); });
   }
+  for (const char* word : kClockWords) references.uses_clock |= words.contains(word);
   return words.contains("execute");
 }
 
@@ -96,6 +112,7 @@ bool add_function_references(Oid function_id, References& references) {
   if (tuple == nullptr) return false;
   const auto& fields = *static_cast<Form_pg_proc>(GETSTRUCT(tuple));
   if (function_id < FirstNormalObjectId) {
+    references.uses_clock |= std::ranges::contains(kClockFunctions, function_id);
     const std::string_view name = NameStr(fields.proname);
     return name.contains("_to_xml") || name == "ts_stat" || name == "ts_rewrite";
   }
@@ -124,11 +141,7 @@ bool add_relation_references(Oid relation_id, References& references) {
   });
 }
 
-}  // namespace
-
-PolicyTables find_policy_tables(Relation relation) {
-  References references;
-  pg_call([&] { add_policy_references(relation, references); });
+PolicyTables follow_references(References references) {
   PolicyTables result;
   int function_index = 0;
   int relation_index = 0;
@@ -138,6 +151,7 @@ PolicyTables find_policy_tables(Relation relation) {
       result.has_dynamic_sql |= add_function_references(function_id, references);
       continue;
     }
+    result.uses_clock = references.uses_clock;
     if (relation_index == list_length(references.relation_ids)) return result;
     const Oid relation_id = list_nth_oid(references.relation_ids, relation_index++);
     if (!add_relation_references(relation_id, references)) continue;
@@ -146,6 +160,35 @@ PolicyTables find_policy_tables(Relation relation) {
       result.relation_ids.push_back(relation_id);
     }
   }
+}
+
+}  // namespace
+
+PolicyTables find_policy_tables(Relation relation) {
+  References references;
+  pg_call([&] { add_policy_references(relation, references); });
+  return follow_references(references);
+}
+
+PolicyTables find_view_function_tables(Relation view) {
+  References references;
+  pg_call([&] { add_references(reinterpret_cast<Node*>(get_view_query(view)), &references); });
+  return follow_references({.function_ids = references.function_ids});
+}
+
+bool calls_user_code(Relation relation) {
+  return pg_call([&] {
+    References references;
+    if (relation->rd_rel->relkind == RELKIND_VIEW)
+      add_references(reinterpret_cast<Node*>(get_view_query(relation)), &references);
+    const List* policies = relation->rd_rsdesc != nullptr ? relation->rd_rsdesc->policies : NIL;
+    foreach_ptr(RowSecurityPolicy, policy, policies)
+        add_references(reinterpret_cast<Node*>(policy->qual), &references);
+    foreach_oid(function_id, references.function_ids) {
+      if (can_run_user_code(function_id)) return true;
+    }
+    return false;
+  });
 }
 
 }  // namespace nyala

@@ -16,9 +16,17 @@ struct PolicyTables {
   std::vector<Oid> relation_ids;
   /// A function may compute its statements, and so read any other table.
   bool has_dynamic_sql = false;
+  /// The result may depend on the time of the transaction.
+  bool uses_clock = false;
 };
 
 /// Covers the SELECT policies of all roles, so a query may read fewer tables.
 PolicyTables find_policy_tables(Relation relation);
+/// The same for the functions that `view` calls, without the tables that it names itself.
+PolicyTables find_view_function_tables(Relation view);
+
+/// True if a policy of a table, for any command, or a view's query has a call of a function that
+/// can run queries.
+bool calls_user_code(Relation relation);
 
 }  // namespace nyala

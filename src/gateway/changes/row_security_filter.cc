@@ -1,13 +1,20 @@
 #include "gateway/changes/row_security_filter.h"
 
+#include <algorithm>
+
+#include "gateway/context/statement_context.h"
+
 extern "C" {
 #include <access/sysattr.h>
+#include <access/xact.h>
 #include <executor/executor.h>
 #include <rewrite/rewriteManip.h>
 #include <tcop/tcopprot.h>
 #include <utils/array.h>
+#include <utils/fmgroids.h>
 #include <utils/rls.h>
 #include <utils/snapmgr.h>
+#include <utils/timestamp.h>
 }
 
 namespace nyala {
@@ -36,6 +43,31 @@ List* make_column_targets(Relation relation) {
   Const* table_id = makeConst(OIDOID, -1, InvalidOid, sizeof(Oid),
                               ObjectIdGetDatum(RelationGetRelid(relation)), false, true);
   return lappend(targets, makeTargetEntry(&table_id->xpr, TableOidAttributeNumber, nullptr, false));
+}
+
+/// Of PostgreSQL's clocks, only the transaction's can be set.
+bool use_transaction_time(Node* node, void*) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query))
+    return query_tree_walker(castNode(Query, node), use_transaction_time, nullptr, 0);
+  if (IsA(node, FuncExpr)) {
+    Oid& function_id = castNode(FuncExpr, node)->funcid;
+    if (function_id == F_STATEMENT_TIMESTAMP || function_id == F_CLOCK_TIMESTAMP)
+      function_id = F_NOW;
+  }
+  return expression_tree_walker(node, use_transaction_time, nullptr);
+}
+
+/// A timestamp that is ahead of this machine's clock must not reveal a row early.
+TimestampTz get_policy_time() {
+  const Timestamp timestamp = get_statement_context().policy_read_timestamp;
+  return std::min(time_t_to_timestamptz(0) + get_physical_time(timestamp).count(),
+                  GetCurrentTimestamp());
+}
+
+/// PostgreSQL has no other setter. This one assigns two variables.
+void set_transaction_time(TimestampTz time) {
+  SetParallelStartTimestamps(time, GetCurrentStatementStartTimestamp());
 }
 
 struct VisibilityReceiver {
@@ -74,6 +106,7 @@ PlannedStmt* plan_row_security(Relation relation) {
       reinterpret_cast<Node*>(make_ands_explicit(table->securityQuals)), 1, 0, table,
       make_column_targets(relation), 0, REPLACEVARS_REPORT_ERROR, 0, &query->hasSubLinks);
   query->hasSubLinks = checkExprHasSubLink(query->jointree->quals);
+  use_transaction_time(query->jointree->quals, nullptr);
   return pg_plan_query(query, kFilterSql, 0, nullptr);
 }
 
@@ -89,10 +122,20 @@ void filter_visible_rows(PlannedStmt* plan, Relation relation, std::span<Datum> 
   receiver.base.receiveSlot = receive_ordinality;
   QueryDesc* query = CreateQueryDesc(plan, kFilterSql, GetActiveSnapshot(), InvalidSnapshot,
                                      &receiver.base, parameters, nullptr, 0);
-  ExecutorStart(query, 0);
-  ExecutorRun(query, ForwardScanDirection, 0);
-  ExecutorFinish(query);
-  ExecutorEnd(query);
+  const TimestampTz transaction_time = GetCurrentTransactionStartTimestamp();
+  set_transaction_time(get_policy_time());
+  PG_TRY();
+  {
+    ExecutorStart(query, 0);
+    ExecutorRun(query, ForwardScanDirection, 0);
+    ExecutorFinish(query);
+    ExecutorEnd(query);
+  }
+  PG_FINALLY();
+  {
+    set_transaction_time(transaction_time);
+  }
+  PG_END_TRY();
   FreeQueryDesc(query);
 }
 

@@ -13,7 +13,8 @@ namespace nyala {
 PlannedStmt* plan_row_security(Relation relation);
 
 /// Sets `is_visible[index]` if a SELECT could return `rows[index]`, a value of the relation's row
-/// type. The subqueries of a policy read StatementContext::policy_read_timestamp.
+/// type. The subqueries of a policy read StatementContext::policy_read_timestamp, whose time is the
+/// value of now().
 void filter_visible_rows(PlannedStmt* plan, Relation relation, std::span<Datum> rows,
                          bool* is_visible);
 

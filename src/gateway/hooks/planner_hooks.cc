@@ -17,6 +17,7 @@
 #include "gateway/read/planner/later_constraints.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/planner/table_paths.h"
+#include "gateway/transaction/snapshot.h"
 #include "gateway/write/pipeline/pipelined_writes.h"
 #include "gateway/write/planner/with_clause.h"
 #include "gateway/write/planner/write_planner.h"
@@ -70,8 +71,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       rewrite_query_targets,
       // The version must be older than anything that a later step reads from the catalog.
       record_planning_version,
-      // Needs the final plan.
-      adjust_generic_cost,
+      // These need the final plan.
+      check_planning_reads, adjust_generic_cost,
       // Later steps use the privileges and policies that these select.
       check_dump_query, plan_partition_access,
       // Turns a write into a query for its source rows.

@@ -73,6 +73,9 @@ struct SnapshotHistory {
   /// Of the historical reads in the client's statement that began at `statement_time`.
   CatalogDependency catalog_dependency = CatalogDependency::kNone;
   TimestampTz statement_time = 0;
+  /// The statements that have read a written table at a chosen snapshot, and the last such table.
+  uint64_t written_read_count = 0;
+  Oid written_table_id = InvalidOid;
 };
 
 namespace {
@@ -320,8 +323,43 @@ bool is_written_by_key(Oid relation_id, const QueryDesc* query) {
           !std::ranges::contains(statement->historical_table_ids, get_table_id(relation_id)));
 }
 
+/// A function that decides which rows its caller returns must read the state of those rows.
+void check_calling_queries(const EState* query) {
+  const QuerySnapshot* statement = find_statement(query);
+  if (statement == nullptr || get_statement_context().policy_read_timestamp) return;
+  const Timestamp timestamp = get_historical_timestamp(statement->shared);
+  const Oid chooser_id = statement->shared->chooser_id;
+  const Oid written_table_id =
+      OidIsValid(chooser_id) ? find_written_table(query->es_plannedstmt) : InvalidOid;
+  if (OidIsValid(written_table_id)) {
+    ++get_history().written_read_count;
+    get_history().written_table_id = written_table_id;
+  }
+  for (const StatementContext& context : list_statement_contexts()) {
+    const EState* caller_query = context.snapshot_scope.query;
+    const QuerySnapshot* caller = find_statement(caller_query);
+    if (caller == nullptr) continue;
+    const Timestamp caller_timestamp = get_historical_timestamp(caller->shared);
+    const Oid role_id =
+        OidIsValid(caller->shared->chooser_id) ? caller->shared->chooser_id : chooser_id;
+    if (!OidIsValid(role_id) || (timestamp == caller_timestamp && !OidIsValid(written_table_id)) ||
+        !has_access_function(caller_query->es_plannedstmt, role_id)) {
+      continue;
+    }
+    if (timestamp == caller_timestamp) reject_written_table(written_table_id);
+    throw SqlError{
+        .sqlstate = get_sqlstate(ErrorCode::kSnapshotTooOld),
+        .message =
+            "a function that may decide what the role sees would read another snapshot "
+            "than its calling query",
+        .hint = "Keep nyala.snapshot_timestamp unchanged until the query or cursor ends."};
+  }
+}
+
 void check_historical_query(const QueryDesc* query) {
+  check_calling_queries(query->estate);
   if (const Timestamp policy_snapshot = get_statement_context().policy_snapshot) {
+    check_pending_policy_access(query->plannedstmt);
     foreach_node(RTEPermissionInfo, permission, query->plannedstmt->permInfos)
         check_historical_relation(policy_snapshot, *permission, query->sourceText);
   }
@@ -388,6 +426,17 @@ void recheck_catalog_dependency(const ExecutorRunCall& call, NextStep<ExecutorRu
   cpp_call(check_dependency);
   run_next(call);
   cpp_call(check_dependency);
+}
+
+PlannedStmt* check_planning_reads(const PlannerCall& call, NextPlanner plan_next) {
+  const uint64_t read_count = get_history().written_read_count;
+  PlannedStmt* planned = plan_next(call);
+  if (get_history().written_read_count == read_count) return planned;
+  cpp_call([&] {
+    if (has_access_function(planned, GetOuterUserId()))
+      reject_written_table(get_history().written_table_id);
+  });
+  return planned;
 }
 
 void set_query_scope(EState* query, bool is_incremental) {

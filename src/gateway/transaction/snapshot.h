@@ -22,6 +22,9 @@ namespace nyala {
 void prepare_query_snapshot(const ExecutorStartCall& call, NextStep<ExecutorStartCall> run_next);
 /// Fails a historical read whose functions may have seen DDL from after its start.
 void recheck_catalog_dependency(const ExecutorRunCall& call, NextStep<ExecutorRunCall> run_next);
+/// Fails a plan if a function that the planner has evaluated for a policy or a view may have read
+/// the transaction's writes at a chosen snapshot. See pending_access.h.
+PlannedStmt* check_planning_reads(const PlannerCall& call, NextPlanner plan_next);
 /// Declares that statements nested in the current context can share the snapshot of `query`.
 void set_query_scope(EState* query, bool is_incremental);
 /// PL/pgSQL calls functions from simple expressions, outside any statement. The statements of a

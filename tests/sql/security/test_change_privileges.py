@@ -19,6 +19,10 @@ def read_changes(session, since, until, columns="NULL"):
     )
 
 
+def get_seconds(timestamp):
+    return (timestamp >> 10) / 1e6
+
+
 def test_each_returned_column_needs_the_select_privilege(gateway_pair):
     with create_objects(gateway_pair) as run_ddl:
         session = gateway_pair.open_role_session(1)
@@ -248,7 +252,7 @@ def test_a_batch_retains_the_history_of_the_policy_tables(gateway_pair):
         wait_until(lambda: has_expired(position))
 
 
-@pytest.mark.parametrize("policy", ["subquery", "parsed body"])
+@pytest.mark.parametrize("policy", ["subquery", "parsed body", "dynamic SQL"])
 def test_an_uncommitted_member_reads_no_earlier_row(gateway_pair, policy):
     with create_objects(gateway_pair) as run_ddl:
         create_membership_policy(run_ddl, policy)
@@ -270,6 +274,50 @@ def test_an_uncommitted_member_reads_no_earlier_row(gateway_pair, policy):
                 session.execute(f"SET LOCAL nyala.snapshot_timestamp = {timestamp}")
                 assert try_statement(session, query) == expected
                 session.pgconn.exec_(b"ROLLBACK")
+
+
+def test_a_reloaded_membership_table_reveals_no_earlier_change(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        create_membership_policy(run_ddl)
+        run_ddl("GRANT ALL ON u TO {name}")
+        session = gateway_pair.open_role_session(1)
+        timestamp = take_timestamp(session)
+        run_ddl("DELETE FROM t")
+        session.execute("BEGIN; TRUNCATE u; INSERT INTO u VALUES (1, 111)")
+        assert read_changes(session, 0, timestamp) == "72000"
+        session.close()
+
+
+@pytest.mark.parametrize(
+    ("setup", "condition"),
+    [
+        ("", "to_timestamp(price) > now()"),
+        ("", "to_timestamp(price) > clock_timestamp()"),
+        ("", "to_timestamp(price) > (SELECT current_timestamp)"),
+        (
+            "CREATE FUNCTION is_future(int) RETURNS bool LANGUAGE plpgsql"
+            " AS 'BEGIN RETURN to_timestamp($1) > CURRENT_TIMESTAMP; END'",
+            "is_future(price)",
+        ),
+    ],
+)
+def test_the_clock_hides_and_shows_rows(gateway_pair, setup, condition):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"{setup}; {ENABLE_POLICIES} CREATE POLICY p ON t USING ((id = 1) = ({condition}))")
+        session = gateway_pair.open_role_session(1)
+        while True:
+            (deadline,) = session.execute("SELECT extract(epoch FROM now())::int + 2").fetchone()
+            run_ddl(f"DELETE FROM t; INSERT INTO t VALUES (1, {deadline}, 0), (2, {deadline}, 0)")
+            since = take_timestamp(session)
+            if get_seconds(since) < deadline:
+                break
+        wait_until(lambda: get_seconds(take_timestamp(session)) > deadline + 0.2)
+        until = take_timestamp(session)
+        with session.transaction():
+            start_time = session.execute("SELECT now()").fetchone()
+            assert read_changes(session, 0, since) == [("upsert", 1, 0)]
+            assert read_changes(session, since, until) == [("delete", 1, 0), ("upsert", 2, 0)]
+            assert session.execute("SELECT now()").fetchone() == start_time
 
 
 def test_a_table_that_no_policy_of_the_role_reads_fails_no_scan(gateway_pair):

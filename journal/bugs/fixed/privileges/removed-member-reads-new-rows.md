@@ -18,6 +18,6 @@ They are found through subqueries, views, other policies and the words of functi
 
 **Cost:** The second pass, also for every scan whose policy runs dynamic SQL. A scan gives 72000 if those tables have lost the history, even if they
 have not changed: tablets do not store the time of their last write. It gives 42501 if they have changed, and are read by a `SECURITY DEFINER`
-function whose owner's privileges the table's owner lacks. Settings and the clock still have their current values.
+function whose owner's privileges the table's owner lacks. [The clock](change-scan-misses-clock-in-policy.md) was fixed later.
 
 **Test:** `tests/sql/security/test_change_privileges.py`.

@@ -9,6 +9,6 @@
 **Fix:** The policies of a change scan ignore them. A plan does not tell a policy's scan from the query's own, so a historical query gives 72000 after a write of a table that its policies read,
 or that a more privileged role's view joins.
 
-**Cost:** Those errors. A table that only dynamic SQL or a view's function reads is not recognized.
+**Cost:** Those errors. [Functions](policy-function-reads-other-state.md) needed a rule of their own.
 
 **Test:** `test_an_uncommitted_member_reads_no_earlier_row`.
