@@ -175,7 +175,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [PostgreSQL 18.6 crashes on a constant grouping set in a policy of an inlined function (open)](bugs/open/postgresql-crashes-on-constant-grouping-sets.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
-- [A repeated deletion loses a row whose last update has an unavailable value](bugs/open/repeated-deletion-loses-row-with-unavailable-value.md)
+- [A repeated deletion loses a row whose last update has an unavailable value](bugs/fixed/ingest/repeated-deletion-loses-row-with-unavailable-value.md)
 - [A tablet stays unavailable for up to 26 s after its disks work again (open)](bugs/open/replicas-reopen-late-after-disk-failures.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [A resend applies after a recovery has given up a truncated tablet](bugs/open/resend-applies-again-after-recovered-truncation.md)

@@ -1,6 +1,24 @@
 #include "ingest/change_buffer.h"
 
+#include "common/data/hidden_key.h"
+
 namespace nyala {
+
+std::string encode_key(const ColumnBatch& rows, const Table& table, size_t row) {
+  std::string key;
+  append_row_key(key, rows, get_primary_key(table.schema).size(), row);
+  return key;
+}
+
+std::optional<int64_t> ChangeGroup::find_version(size_t row) const {
+  const Schema& schema = table->schema;
+  const auto& [spec, rows] = batch;
+  const auto entry =
+      std::ranges::find(spec.assignments, schema.version_column, &Assignment::column);
+  if (entry == spec.assignments.end()) return std::nullopt;
+  return rows.columns[schema.key_columns.size() + (entry - spec.assignments.begin())].get_int64(
+      row);
+}
 
 Result<void> ChangeBuffer::add_row(RowBuilder& row, uint32_t source_index) {
   ASSIGN_OR_RETURN(const std::string_view key, row.finish_row());

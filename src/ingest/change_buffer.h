@@ -11,7 +11,13 @@
 
 namespace nyala {
 
+/// `rows` must begin with the primary key of `table`.
+std::string encode_key(const ColumnBatch& rows, const Table& table, size_t row);
+
 struct ChangeGroup {
+  /// Returns nothing unless the changes have the table's version column.
+  std::optional<int64_t> find_version(size_t row) const;
+
   TableHandle table;
   WriteBatch batch;
   bool requires_existing_rows = false;

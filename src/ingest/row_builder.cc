@@ -88,10 +88,14 @@ Result<void> RowBuilder::store_value(size_t index, ValueView value) {
     if (!rounded) return std::unexpected(rounded.error().error);
     if (*rounded) value = (*rounded)->get_int64(0);
   }
-  if (!cell.is_key) counted_bytes_ += get_counted_bytes(value);
-  cell.value = value;
-  shape_[index] = 1;
+  set_stored_value(index, value);
   return {};
+}
+
+void RowBuilder::set_stored_value(size_t index, ValueView value) {
+  if (!cells_[index].is_key) counted_bytes_ += get_counted_bytes(value);
+  cells_[index].value = value;
+  shape_[index] = 1;
 }
 
 Result<WriteSpec> RowBuilder::make_spec() const {

@@ -38,6 +38,8 @@ class RowBuilder {
   Result<void> set_null(size_t index) { return set_value(index, {}); }
   /// Requires NULL or the column's physical type. The same lifetime applies.
   Result<void> set_value(size_t index, ValueView value);
+  /// The same for a value that an earlier row of this table has stored.
+  void set_stored_value(size_t index, ValueView value);
   bool has_value(size_t index) const { return shape_[index] != 0; }
   /// Unsets the column if it has `value`.
   void omit_value(size_t index, const ValueView& value) {

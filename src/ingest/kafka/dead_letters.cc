@@ -26,12 +26,6 @@ std::optional<std::string> find_missing_value(const ChangeGroup& group) {
   return fmt::format("its NOT NULL column {:?}", column->name);
 }
 
-std::string encode_key(const ColumnBatch& rows, const Table& table, size_t row) {
-  std::string key;
-  append_row_key(key, rows, get_primary_key(table.schema).size(), row);
-  return key;
-}
-
 void append_key(ColumnBatch& keys, const ColumnBatch& rows, size_t row) {
   for (const auto& [key_column, column] : std::views::zip(keys.columns, rows.columns))
     key_column.append_value(column.get_value(row));
@@ -239,15 +233,12 @@ Result<FailureReasons> find_outdated_deletions(ChangeSink& sink, const TableHand
   FailureReasons reasons;
   for (const ChangeGroup& group : changes.get_groups()) {
     const auto& [spec, rows] = group.batch;
-    const auto assignment = std::ranges::find(spec.assignments, column.id, &Assignment::column);
-    const bool has_version = assignment != spec.assignments.end();
     const bool is_deletion = spec.kind == OperationKind::kDelete;
-    const size_t index = schema.key_columns.size() + (assignment - spec.assignments.begin());
     for (size_t row = 0; row < rows.row_count; ++row) {
       const auto entry = versions.find(encode_key(rows, *table, row));
       if (entry == versions.end()) continue;
       KeyVersion& stored = entry->second;
-      const int64_t version = has_version ? rows.columns[index].get_int64(row) : stored.version;
+      const int64_t version = group.find_version(row).value_or(stored.version);
       if (version > stored.version ||
           (version == stored.version && (is_deletion || spec.replaces_equal_tombstone))) {
         stored = {version, !is_deletion};

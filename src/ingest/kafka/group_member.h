@@ -9,6 +9,6 @@ namespace nyala {
 
 /// Runs until a stop request or a permanent error.
 Result<void> run_group_member(const IngestContext& context, const KafkaOptions& options,
-                              const KafkaProperties& properties);
+                              const KafkaProperties& properties, bool has_default_group);
 
 }  // namespace nyala

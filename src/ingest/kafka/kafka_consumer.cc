@@ -305,6 +305,26 @@ Result<std::optional<KafkaMessage>> KafkaConsumer::poll_message(std::chrono::mil
   return std::nullopt;
 }
 
+Result<std::vector<KafkaMessage>> KafkaConsumer::read_messages(const TopicPartition& partition,
+                                                               int64_t start_offset,
+                                                               int64_t end_offset) {
+  const PartitionList list = make_partition_list(partition);
+  list->elems->offset = start_offset;
+  RETURN_IF_ERROR(convert_code(rd_kafka_poll_set_consumer(handle_.get())));
+  RETURN_IF_ERROR(convert_code(rd_kafka_assign(handle_.get(), list.get())));
+  std::vector<KafkaMessage> messages;
+  while (!context_.is_stop_requested()) {
+    ASSIGN_OR_RETURN(std::optional<KafkaMessage> message, poll_message(kMetadataRetryDelay));
+    if (!message) continue;
+    if (message->get_offset() >= end_offset) {
+      RETURN_IF_ERROR(convert_code(rd_kafka_assign(handle_.get(), nullptr)));
+      return messages;
+    }
+    messages.push_back(*std::move(message));
+  }
+  return make_error(ErrorCode::kCancelled, "stopped while reading partition {}", partition);
+}
+
 PartitionOffset KafkaConsumer::get_position(const TopicPartition& partition) const {
   const PartitionList list = make_partition_list(partition);
   rd_kafka_position(handle_.get(), list.get());

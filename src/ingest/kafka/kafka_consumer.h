@@ -110,6 +110,10 @@ class KafkaConsumer {
   Result<void> subscribe_to_topics(std::span<const std::string> topics);
   /// Reports transient failures as notices. After an error, the consumer is unusable.
   Result<std::optional<KafkaMessage>> poll_message(std::chrono::milliseconds timeout);
+  /// Returns the messages from `start_offset` up to `end_offset`, at or after which the partition
+  /// must have one. kNotFound if it lacks `start_offset`. Requires that there is no subscription.
+  Result<std::vector<KafkaMessage>> read_messages(const TopicPartition& partition,
+                                                  int64_t start_offset, int64_t end_offset);
   /// Returns the offset after the last polled message, or after a later marker of a transaction.
   PartitionOffset get_position(const TopicPartition& partition) const;
   /// Discards the fetched messages, and continues at `position` once the partition's leader has

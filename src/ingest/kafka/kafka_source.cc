@@ -51,11 +51,8 @@ Result<void> ingest_from_kafka(const IngestContext& context, KafkaOptions option
   if (has_default_group) options.group = make_default_group(options.table_name);
   std::ranges::sort(options.topics);
   options.topics.erase(std::ranges::unique(options.topics).begin(), options.topics.end());
-  ASSIGN_OR_RETURN(KafkaProperties properties, read_properties(options));
-  ASSIGN_OR_RETURN(const TableHandle table,
-                   register_stream(context, options, properties, has_default_group));
-  // Each cluster needs all partitions, and a group divides them among its members.
-  if (has_default_group) properties["group.id"] += fmt::format(".{:016x}", table->cluster_id.value);
+  ASSIGN_OR_RETURN(const KafkaProperties properties, read_properties(options));
+  RETURN_IF_ERROR(register_stream(context, options, properties, has_default_group));
   std::atomic<bool> has_failed = false;
   IngestContext member_context = context;
   member_context.is_stop_requested = [&] { return has_failed || context.is_stop_requested(); };
@@ -63,7 +60,8 @@ Result<void> ingest_from_kafka(const IngestContext& context, KafkaOptions option
     KafkaProperties member_properties = properties;
     if (properties.contains("group.instance.id"))
       member_properties["group.instance.id"] += fmt::format("-{}", index);
-    Result<void> result = run_group_member(member_context, options, member_properties);
+    Result<void> result =
+        run_group_member(member_context, options, member_properties, has_default_group);
     if (!result) has_failed = true;
     return result;
   };

@@ -49,7 +49,9 @@ MessageDecoder::MessageDecoder(const DecoderTarget& target, const DecoderOptions
 }
 
 Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_t source_index,
-                                            ProducerTraits& traits, ChangeBuffer& changes) {
+                                            ProducerTraits& traits, ChangeBuffer& changes,
+                                            const ColumnValues* earlier_values) {
+  earlier_values_ = earlier_values;
   traits_ = &traits;
   has_uncertain_version_ = false;
   const bool is_debezium = options_.format == MessageFormat::kDebezium;
@@ -256,8 +258,13 @@ Result<void> MessageDecoder::set_cell(size_t index, const JsonMember& member,
   if (!row_.is_used(index)) return {};
   if (value.kind == JsonKind::kNull) return row_.set_null(index);
   if (is_unavailable_value(value)) {
-    // The message's key may have a key column. Only the stored row has any other.
-    if (!is_key(index)) row_.require_existing_row();
+    // The message's key may have a key column.
+    if (is_key(index)) return {};
+    if (earlier_values_ != nullptr && earlier_values_->contains(index)) {
+      row_.set_stored_value(index, view_value(earlier_values_->at(index)));
+    } else {
+      row_.require_existing_row();
+    }
     return {};
   }
   const ColumnSchema& column = row_.get_schema().columns[index];

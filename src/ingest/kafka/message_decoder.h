@@ -1,6 +1,8 @@
 // Turns the key and the value of a Kafka message into a change of one table.
 #pragma once
 
+#include <map>
+
 #include "ingest/change_buffer.h"
 #include "ingest/kafka/debezium_values.h"
 
@@ -28,6 +30,9 @@ struct ProducerTraits {
   friend bool operator==(const ProducerTraits&, const ProducerTraits&) = default;
 };
 
+/// Stored values, by the index of their column in RowBuilder::get_schema.
+using ColumnValues = std::map<size_t, Value>;
+
 /// What the decoder needs to know about its table.
 struct DecoderTarget {
   TableHandle table;
@@ -45,9 +50,11 @@ class MessageDecoder {
   MessageDecoder(const DecoderTarget& target, const DecoderOptions& options);
 
   /// Adds at most one row to `changes`, and updates the `traits` of the message's partition. An
-  /// error is the reason for a dead letter.
+  /// error is the reason for a dead letter. `earlier_values` replace the message's unavailable
+  /// ones.
   Result<void> decode_message(const KafkaMessage& message, uint32_t source_index,
-                              ProducerTraits& traits, ChangeBuffer& changes);
+                              ProducerTraits& traits, ChangeBuffer& changes,
+                              const ColumnValues* earlier_values = nullptr);
   /// True if the last message is a deletion whose version may be a default of the source.
   bool has_uncertain_version() const { return has_uncertain_version_; }
   const TableHandle& get_table() const { return row_.get_table(); }
@@ -100,7 +107,8 @@ class MessageDecoder {
   PayloadReaders key_readers_;
   PayloadReaders envelope_readers_;
   JsonReader row_reader_;
-  /// These two are of the current message.
+  /// These three are of the current message.
+  const ColumnValues* earlier_values_ = nullptr;
   ProducerTraits* traits_ = nullptr;
   bool has_uncertain_version_ = false;
 };

@@ -128,8 +128,9 @@ Result<std::optional<Error>> MessageWriter::find_foreign_position(const KafkaPos
 
 MessageWriter::DecodedBatch MessageWriter::decode_messages(std::span<const KafkaMessage> messages,
                                                            const KafkaPositions& positions,
-                                                           const FailureReasons& rejections,
+                                                           const BatchCorrections& corrections,
                                                            size_t part_count) const {
+  const FailureReasons& rejections = corrections.rejections;
   const auto decode_part = [&](size_t part_index) {
     MessageDecoder decoder(target_, options_.decoder);
     DecodedBatch part{.positions = positions};
@@ -142,8 +143,10 @@ MessageWriter::DecodedBatch MessageWriter::decode_messages(std::span<const Kafka
           entry->first.topic != message.get_topic()) {
         entry = part.positions.find({std::string(message.get_topic()), message.get_partition()});
       }
+      const bool has_values = corrections.values && corrections.values->contains(index);
       Result<void> decoded =
-          decoder.decode_message(message, index, entry->second.traits, part.changes);
+          decoder.decode_message(message, index, entry->second.traits, part.changes,
+                                 has_values ? &corrections.values->at(index) : nullptr);
       if (!decoded) {
         part.reasons[index] = std::move(decoded.error().message);
       } else if (decoder.has_uncertain_version()) {
@@ -163,7 +166,7 @@ MessageWriter::DecodedBatch MessageWriter::decode_messages(std::span<const Kafka
   for (auto& future : parts) {
     // Each part has assumed that the earlier ones leave the traits unchanged.
     if (!std::ranges::equal(batch.positions, positions, {}, get_traits, get_traits))
-      return decode_messages(messages, positions, rejections, /*part_count=*/1);
+      return decode_messages(messages, positions, corrections, /*part_count=*/1);
     DecodedBatch part = future.get();
     batch.changes.append_changes(std::move(part.changes));
     batch.reasons.merge(part.reasons);
@@ -192,12 +195,26 @@ Result<SinkResult> MessageWriter::commit_batch(std::span<const KafkaMessage> mes
   return sink_.commit_changes(batch.changes, positions);
 }
 
+Result<void> MessageWriter::add_corrections(std::span<const KafkaMessage> messages,
+                                            const DecodedBatch& batch, const SinkResult& rejection,
+                                            BatchCorrections& corrections) {
+  if (!corrections.values) {
+    ASSIGN_OR_RETURN(corrections.values,
+                     value_finder_.find_values(messages, batch.changes, batch.positions));
+    if (!corrections.values->empty()) return {};
+  }
+  ASSIGN_OR_RETURN(FailureReasons rejected,
+                   find_rejected_messages(sink_, batch.changes, rejection));
+  corrections.rejections.merge(rejected);
+  return {};
+}
+
 Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> messages,
                                                  KafkaPositions& positions) {
   ASSIGN_OR_RETURN(bool is_table_current, try_refresh_table());
   const size_t part_count =
       std::clamp<size_t>(messages.size() / kMinPartMessageCount, 1, kMaxPartCount);
-  FailureReasons rejections;
+  BatchCorrections corrections;
   while (true) {
     ASSIGN_OR_RETURN(const std::optional<Error> error, find_foreign_position(positions));
     if (error) {
@@ -208,25 +225,24 @@ Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> m
       if (has_claims) return std::unexpected(*error);
       return SinkResult{.outcome = SinkOutcome::kFenced, .reason = "a position was replaced"};
     }
-    DecodedBatch batch = decode_messages(messages, positions, rejections, part_count);
+    DecodedBatch batch = decode_messages(messages, positions, corrections, part_count);
     // A message is invalid only under a definition that was read after the message.
     if (!batch.reasons.empty() && !std::exchange(is_table_current, true)) {
       RETURN_IF_ERROR(open_tables());
-      rejections.clear();
+      corrections = {};
       continue;
     }
     ASSIGN_OR_RETURN(SinkResult result, commit_batch(messages, batch));
     if (result.outcome == SinkOutcome::kRejected) {
-      ASSIGN_OR_RETURN(FailureReasons rejected,
-                       find_rejected_messages(sink_, batch.changes, result));
-      rejections.merge(rejected);
+      const Result<void> corrected = add_corrections(messages, batch, result, corrections);
+      if (!corrected && !is_table_change(corrected.error().code)) RETURN_IF_ERROR(corrected);
     } else if (result.outcome == SinkOutcome::kAborted) {
       if (context_.is_stop_requested())
         return make_error(ErrorCode::kCancelled, "{}", result.reason);
       context_.report_notice(fmt::format("repeating a commit: {}", result.reason));
       std::this_thread::sleep_for(kAbortDelay);
       RETURN_IF_ERROR(open_tables());
-      rejections.clear();
+      corrections = {};
     } else {
       if (result.outcome == SinkOutcome::kFenced) return result;
       if (!messages.empty()) report_commit(messages, batch.reasons);

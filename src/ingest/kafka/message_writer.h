@@ -4,6 +4,7 @@
 #include "ingest/kafka/dead_letters.h"
 #include "ingest/kafka/kafka_position.h"
 #include "ingest/kafka/kafka_source.h"
+#include "ingest/kafka/unavailable_values.h"
 
 namespace nyala {
 
@@ -11,8 +12,12 @@ namespace nyala {
 /// arguments must outlive it.
 class MessageWriter {
  public:
-  MessageWriter(const IngestContext& context, const KafkaOptions& options, ChangeSink& sink)
-      : context_(context), options_(options), sink_(sink) {}
+  MessageWriter(const IngestContext& context, const KafkaOptions& options,
+                const KafkaProperties& properties, ChangeSink& sink)
+      : context_(context),
+        options_(options),
+        sink_(sink),
+        value_finder_(context, properties, sink, target_, options.decoder) {}
 
   /// Must precede write_messages.
   Result<void> open_tables();
@@ -31,24 +36,34 @@ class MessageWriter {
     KafkaPositions positions;
   };
 
+  /// What the rejected commits of a batch have shown, under one definition of the table.
+  struct BatchCorrections {
+    FailureReasons rejections;
+    /// Absent before the first rejection.
+    std::optional<RecoveredValues> values;
+  };
+
   Result<void> adopt_table(Result<TableHandle> table);
   /// Returns false if the masters do not answer in time, and the former definition is safe to use.
   Result<bool> try_refresh_table();
   /// Returns nothing if the table continues each of `positions`, or else the error to end with.
   Result<std::optional<Error>> find_foreign_position(const KafkaPositions& positions);
   PositionTarget get_position_target() const;
-  /// Decodes `part_count` parts in parallel, without the messages in `rejections`.
+  /// Decodes `part_count` parts in parallel, without the rejected messages.
   DecodedBatch decode_messages(std::span<const KafkaMessage> messages,
-                               const KafkaPositions& positions, const FailureReasons& rejections,
+                               const KafkaPositions& positions, const BatchCorrections& corrections,
                                size_t part_count) const;
   /// Adds the dead letters and the positions to `batch`, and commits it.
   Result<SinkResult> commit_batch(std::span<const KafkaMessage> messages, DecodedBatch& batch);
+  Result<void> add_corrections(std::span<const KafkaMessage> messages, const DecodedBatch& batch,
+                               const SinkResult& rejection, BatchCorrections& corrections);
   void report_commit(std::span<const KafkaMessage> messages, const FailureReasons& reasons);
 
   const IngestContext& context_;
   const KafkaOptions& options_;
   ChangeSink& sink_;
   DecoderTarget target_;
+  UnavailableValueFinder value_finder_;
   /// Its callback owns it, so it expires when the request has finished.
   std::weak_ptr<void> pending_refresh_;
   std::chrono::steady_clock::time_point next_notice_time_;

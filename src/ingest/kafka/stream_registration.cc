@@ -63,10 +63,10 @@ std::string make_default_group(std::string_view table_name) {
   return "nyala." + remove_public_schema(table_name);
 }
 
-Result<TableHandle> register_stream(const IngestContext& context, const KafkaOptions& options,
-                                    const KafkaProperties& properties, bool has_default_group) {
+Result<void> register_stream(const IngestContext& context, const KafkaOptions& options,
+                             const KafkaProperties& properties, bool has_default_group) {
   ASSIGN_OR_RETURN(const auto sink, ChangeSink::create_sink(context, options.group));
-  ASSIGN_OR_RETURN(TableHandle table, sink->open_table(options.table_name));
+  ASSIGN_OR_RETURN(const TableHandle table, sink->open_table(options.table_name));
   // Its partitions are topics, and its states are partition counts.
   ASSIGN_OR_RETURN(const auto registry,
                    ChangeSink::create_sink(context, "kafka_topics:" + options.group));
@@ -91,7 +91,7 @@ Result<TableHandle> register_stream(const IngestContext& context, const KafkaOpt
   }
   // A process that fences this commit stores its own registrations.
   RETURN_IF_ERROR(registry->commit_changes({}, registrations));
-  return table;
+  return {};
 }
 
 }  // namespace nyala

@@ -9,10 +9,10 @@ namespace nyala {
 
 std::string make_default_group(std::string_view table_name);
 
-/// Records each topic's partition count, and returns the table. A partition that was added since
+/// Records each topic's partition count. A partition that was added since
 /// the last call gets offset 0. With `has_default_group`, fails if the table's positions are those
 /// of a former name.
-Result<TableHandle> register_stream(const IngestContext& context, const KafkaOptions& options,
-                                    const KafkaProperties& properties, bool has_default_group);
+Result<void> register_stream(const IngestContext& context, const KafkaOptions& options,
+                             const KafkaProperties& properties, bool has_default_group);
 
 }  // namespace nyala

@@ -6,7 +6,7 @@
 
 **Cause.** Their default groups were equal.
 
-**Fix.** The default `group.id` ends with the cluster's ID.
+**Fix.** The default `group.id` ends with the cluster's ID, [from cluster version 6 on](default-group-changes-during-upgrade.md).
 
 **Cost.** ACLs and monitors of the default group need the new name, or `--group nyala.TABLE`.
 

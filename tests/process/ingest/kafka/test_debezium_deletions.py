@@ -7,6 +7,7 @@ from decimal import Decimal
 import pytest
 
 FORMAT = "--format=debezium"
+PLACEHOLDER = "__debezium_unavailable_value"
 
 
 def make_definition(columns=""):
@@ -99,6 +100,60 @@ def test_table_equals_its_source_after_random_replays(cluster, create_stream, fi
         stream.wait_for_commit(process)
         assert stream.list_rows() == sorted(rows.items())
     assert filler is None or stream.list_dead_letters() == []
+
+
+@pytest.mark.parametrize("first_uncommitted_index", range(5))
+def test_replay_restores_unavailable_values(cluster, create_stream, first_uncommitted_index):
+    stream = create_stream(cluster, make_definition(", notes text, body text"))
+    events = [
+        make_deletion(1, 0)[0],
+        make_write(1, 2, notes="created", body="created"),
+        make_write(1, 3, notes=PLACEHOLDER, body="updated"),
+        make_write(1, 4, notes=PLACEHOLDER, body=PLACEHOLDER),
+        make_write(1, 5, notes=PLACEHOLDER, body=PLACEHOLDER),
+    ]
+    # The search for the creation takes several reads.
+    others = [make_write(2, version, notes="other") for version in range(4500)]
+    first_write = make_write(1, 1, notes="deleted", body="deleted")
+    stream.ingest_messages(
+        [first_write, *events, *events[:first_uncommitted_index], *others], FORMAT
+    )
+    stream.ingest_messages(events[first_uncommitted_index:], FORMAT)
+    assert stream.list_rows() == [(1, 5, "created", "updated"), (2, 4499, "other", None)]
+    assert stream.list_dead_letters() == []
+
+
+def test_unavailable_value_is_not_taken_from_a_deleted_row(cluster, create_stream):
+    stream = create_stream(cluster, make_definition(", notes text"))
+    stream.ingest_messages([make_write(1, 3, notes="deleted"), *make_deletion(1, 0)], FORMAT)
+    stream.ingest_messages([make_write(key, 3, notes=PLACEHOLDER) for key in (1, 2)], FORMAT)
+    assert stream.list_rows() == []
+    assert stream.list_dead_letters("message_offset") == [(3,), (4,)]
+
+
+def test_unavailable_values_equal_the_source_after_random_replays(cluster, create_stream):
+    generator = random.Random(2)
+    stream = create_stream(cluster, make_definition(", notes text"))
+    process = stream.start_ingest(FORMAT)
+    rows, versions = {}, iter(range(1, 10_000))
+    for _ in range(3):
+        events = []
+        for _ in range(300):
+            key, version = generator.randrange(40), next(versions)
+            if key in rows and generator.random() < 0.25:
+                del rows[key]
+                events += make_deletion(key, 0)
+            elif key in rows and generator.random() < 0.7:
+                rows[key] = (key, version, rows[key][2])
+                events.append(make_write(key, version, notes=PLACEHOLDER))
+            else:
+                rows[key] = (key, version, f"notes {version}")
+                events.append(make_write(key, version, notes=rows[key][2]))
+        events += events[generator.randrange(100) :]
+        for index in range(0, len(events), 170):
+            stream.send_messages(events[index : index + 170])
+            stream.wait_for_commit(process)
+        assert stream.list_rows() == sorted(rows.values())
 
 
 def test_key_without_a_schema_has_the_encoding_of_the_values(cluster, create_stream):
