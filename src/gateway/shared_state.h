@@ -46,6 +46,8 @@ struct Registration {
   std::atomic<uint64_t> applied_request_id;
   /// The replay has skipped a statement, or could not define an object as it was logged.
   std::atomic<bool> has_failed_definition;
+  /// Of the last entry of which the replay has skipped a statement, or 0.
+  std::atomic<uint64_t> skipped_position;
   AppliedCommits applied_commits;
   /// See get_catalog_timestamp.
   std::atomic<uint64_t> catalog_timestamp;

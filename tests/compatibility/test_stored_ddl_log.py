@@ -18,7 +18,7 @@ EXPECTED_OUTCOMES = {
     "SELECT has_table_privilege('tenant', 'salaries', 'SELECT')": [(False,)],
     "SELECT has_table_privilege('application', 'salaries', 'SELECT')": [(False,)],
     "SELECT has_table_privilege('contractor', 'salaries', 'SELECT')": [(False,)],
-    "SELECT rolcanlogin FROM pg_roles WHERE rolname LIKE 'dropped_role_%'": [(False,)],
+    "SELECT rolcanlogin FROM pg_roles WHERE rolname LIKE 'dropped_role_%'": [],
 }
 
 

@@ -66,6 +66,10 @@ void define_cluster_settings() {
                           "The number of running statements from which new ones wait.", nullptr,
                           &settings.max_active_statements, get_default_statement_limit(), 1,
                           INT_MAX, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "nyala.reviewed_ddl_position",
+      "The position of the DDL log up to which skipped statements cause no warning.", nullptr,
+      &settings.reviewed_ddl_position, 0, 0, INT_MAX, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   DefineCustomStringVariable("nyala.master_addresses", "The masters, as host:port,host:port.",
                              nullptr, &settings.master_addresses, "", PGC_POSTMASTER, 0, nullptr,
                              nullptr, nullptr);

@@ -16,6 +16,8 @@ struct GatewaySettings {
   /// Only a request. The masters decide whether the gateway is the primary.
   bool is_primary_gateway = false;
   int max_active_statements = 0;
+  /// Skipped statements up to this position of the DDL log cause no warning.
+  int reviewed_ddl_position = 0;
 
   bool is_pushdown_enabled = true;
   /// -1 disables distributed queries.

@@ -4,6 +4,7 @@
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/ddl/statement/materialized_views.h"
+#include "gateway/ddl/statement/statement_policy.h"
 #include "gateway/ddl/table/create_table_as.h"
 #include "gateway/ddl/table/partition_statements.h"
 #include "gateway/ddl/table/rewrite_before_write.h"
@@ -58,6 +59,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       record_writing_utility,
       // No step may act on a stale catalog.
       confirm_utility_statement,
+      // Before the steps that reject such schemas.
+      omit_temporary_schemas,
       // It runs DDL, which requires that the statement has not opened its table yet.
       rewrite_copy_target,
       // These run a query outside the DDL that is logged.

@@ -1,6 +1,7 @@
 #include "gateway/monitoring/gateway_metrics.h"
 
 #include <filesystem>
+#include <utility>
 
 #include "common/process/blocked_signals.h"
 #include "gateway/context/settings.h"
@@ -8,6 +9,11 @@
 #include "gateway/shared_state.h"
 
 namespace nyala {
+
+uint64_t get_unreviewed_ddl_position() {
+  const uint64_t position = get_registration().skipped_position;
+  return std::cmp_greater(position, get_settings().reviewed_ddl_position) ? position : 0;
+}
 
 Result<void> GatewayMetrics::start_endpoint() {
   if (*get_settings().http_address == '\0') return {};
@@ -20,8 +26,11 @@ Result<void> GatewayMetrics::start_endpoint() {
   const auto serve_page = [this](const std::string& path) -> HttpResponse {
     if (path != "/health") return {.status = 404, .body = "The pages are /health and /metrics.\n"};
     const char* problem = health_problem_;
-    if (problem == nullptr) return {.body = "ready\n"};
-    return {.status = 503, .body = fmt::format("{}\n", problem)};
+    if (problem != nullptr) return {.status = 503, .body = fmt::format("{}\n", problem)};
+    // All gateways skip the same statements, so a load balancer must keep using them.
+    const uint64_t position = get_unreviewed_ddl_position();
+    if (position == 0) return {.body = "ready\n"};
+    return {.body = fmt::format("ready\nwarning: skipped DDL up to log position {}\n", position)};
   };
   const BlockedSignals blocked_signals;
   ASSIGN_OR_RETURN(endpoint_, HttpEndpoint::start_endpoint(options, registry_, serve_page));

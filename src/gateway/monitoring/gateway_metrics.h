@@ -11,6 +11,9 @@
 
 namespace nyala {
 
+/// Returns Registration::skipped_position, or 0 if the operator has reviewed it.
+uint64_t get_unreviewed_ddl_position();
+
 class GatewayMetrics {
  public:
   /// Does nothing without nyala.http_address.

@@ -113,6 +113,7 @@ void start_http_endpoint(GatewayMetrics& metrics) {
     pb::ReportGatewayRequest request;
     request.set_address(get_gateway_address());
     request.set_reader_id(get_shared_state().reader_id);
+    request.set_skipped_ddl_position(get_unreviewed_ddl_position());
     *request.mutable_version() = describe_program(get_build_version());
     SessionLoad counts;
     run_transaction([&] {

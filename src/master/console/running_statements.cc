@@ -25,6 +25,18 @@ void RunningStatements::remove_silent_gateways(const ClusterView& view) {
   });
 }
 
+void RunningStatements::add_replay_problems(const ClusterView& view,
+                                            pb::GetClusterStatusResponse& status) {
+  remove_silent_gateways(view);
+  for (const Gateway& gateway : gateways_ | std::views::values) {
+    if (gateway.report.skipped_ddl_position() == 0) continue;
+    status.add_problems()->set_description(fmt::format(
+        "gateway {} has skipped DDL up to log position {}: repeat the statements that its "
+        "gateway.log shows, then set nyala.reviewed_ddl_position",
+        gateway.report.address(), gateway.report.skipped_ddl_position()));
+  }
+}
+
 pb::ReportGatewayResponse RunningStatements::apply_report(const ClusterView& view,
                                                           const pb::ReportGatewayRequest& report) {
   remove_silent_gateways(view);

@@ -15,6 +15,8 @@ class RunningStatements {
   Result<pb::ListStatementsResponse> list_statements(const ClusterView& view);
   Result<pb::CancelStatementResponse> cancel_statement(const ClusterView& view,
                                                        const std::string& id);
+  /// Appends a warning for each live gateway that reports a skipped statement of the DDL log.
+  void add_replay_problems(const ClusterView& view, pb::GetClusterStatusResponse& status);
 
  private:
   struct Gateway {

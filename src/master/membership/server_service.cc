@@ -380,6 +380,7 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
   describe_gateways(view, coordinator_.get_options(), response);
   describe_open_scans(catalog, view, coordinator_.get_options(), response);
   describe_problems(catalog, view, response);
+  statements_.add_replay_problems(view, response);
   reply(response);
 }
 

@@ -14,6 +14,6 @@ A rehearsal with the temporary schema hidden was proposed, and not built. While 
 rebuild the session's cached relations as another backend's, and `pg_temp_3` would still resolve. The allow-list is
 closed, so the forms can be listed.
 
-Such an entry in an old log is still skipped, with a line in `gateway.log`. It has to be run again.
+[The entries of old logs](skipped-replay-is-silent.md) were repaired later.
 
 **Test:** `tests/sql/ddl/test_replay_settings.py`, `test_statements_that_name_a_temporary_schema_are_rejected`.

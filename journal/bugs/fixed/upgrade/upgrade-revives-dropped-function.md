@@ -26,7 +26,7 @@ of an old version replaces a marked object, only those privileges remain that a 
 | Intersect the two ACLs item by item | A role loses a function that it can call in both cases: by its grant, or through `PUBLIC`. Such a grant now lasts until an old statement revokes from `PUBLIC` |
 | Always make the statement's role the owner | A view could bypass row security as it never did. The owner changes only where the old replay changed it |
 
-`SET SCHEMA` onto such a name, and a returned overload that makes a later call ambiguous, are not handled: that statement is skipped and logged.
+A returned overload that makes a later call ambiguous is not handled: that statement is [skipped and reported](../ddl/skipped-replay-is-silent.md).
 
 **Cost:** One catalog lookup per replayed creation or rename. If an old gateway still had such an object at its `OR REPLACE`, the
 earlier grants must be repeated after the upgrade, as after any restart of the old version.

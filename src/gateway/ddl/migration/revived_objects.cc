@@ -54,6 +54,27 @@ Oid find_relation_with_new_name(const RenameStmt* statement) {
   return get_relname_relid(statement->newname, get_rel_namespace(id));
 }
 
+Oid find_function_in_new_schema(const AlterObjectSchemaStmt* statement) {
+  if (statement->object == nullptr || !IsA(statement->object, ObjectWithArgs)) return InvalidOid;
+  const Oid id =
+      LookupFuncWithArgs(statement->objectType, castNode(ObjectWithArgs, statement->object), false);
+  Oid* types = nullptr;
+  int type_count = 0;
+  get_func_signature(id, &types, &type_count);
+  const Oid other_id = find_function(get_namespace_oid(statement->newschema, false),
+                                     get_func_name(id), types, type_count);
+  return other_id != id ? other_id : InvalidOid;
+}
+
+Oid find_relation_in_new_schema(const AlterObjectSchemaStmt* statement) {
+  if (statement->relation == nullptr) return InvalidOid;
+  const Oid id = RangeVarGetRelid(statement->relation, NoLock, true);
+  if (!OidIsValid(id)) return InvalidOid;
+  const Oid other_id =
+      get_relname_relid(get_rel_name(id), get_namespace_oid(statement->newschema, false));
+  return other_id != id ? other_id : InvalidOid;
+}
+
 }  // namespace
 
 std::optional<ObjectAddress> find_conflicting_object(Node* statement) {
@@ -77,6 +98,12 @@ std::optional<ObjectAddress> find_conflicting_object(Node* statement) {
       pg_call([&] {
         function_id = find_function_with_new_name(castNode(RenameStmt, statement));
         relation_id = find_relation_with_new_name(castNode(RenameStmt, statement));
+      });
+      break;
+    case T_AlterObjectSchemaStmt:
+      pg_call([&] {
+        function_id = find_function_in_new_schema(castNode(AlterObjectSchemaStmt, statement));
+        relation_id = find_relation_in_new_schema(castNode(AlterObjectSchemaStmt, statement));
       });
       break;
     default:

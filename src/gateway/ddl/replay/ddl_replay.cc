@@ -2,6 +2,8 @@
 
 #include "gateway/ddl/replay/ddl_replay.h"
 
+#include <absl/strings/match.h>
+
 #include <chrono>
 #include <csignal>
 #include <optional>
@@ -22,6 +24,7 @@
 #include "gateway/shared_state.h"
 
 extern "C" {
+#include <mb/pg_wchar.h>
 #include <storage/latch.h>
 #include <storage/proc.h>
 #include <utils/timeout.h>
@@ -53,6 +56,8 @@ struct EntryAttempts {
 struct EntryReplay {
   /// Of the entry that has not been applied yet, if any.
   std::optional<EntryAttempts> attempts;
+  /// Of that entry, also while its restored entries, which have other positions, are applied.
+  uint64_t position = 0;
   /// The `on_progress` of the current attempt, or empty.
   std::function<void()> progress_callback;
 };
@@ -72,13 +77,25 @@ void yield_lock_wait() {
   kill(MyProcPid, SIGINT);
 }
 
+/// Omits the statements that can contain a password's verifier.
+std::string describe_statement(const LoggedStatement& statement) {
+  constexpr size_t kMaxLength = 1000;
+  const std::string& text = statement.text;
+  if (absl::StrContainsIgnoreCase(text, "password")) return "text omitted";
+  return text.substr(0, pg_call([&] {
+                       return pg_mbcliplen(text.c_str(), static_cast<int>(text.size()), kMaxLength);
+                     }));
+}
+
 void replay_statements(const pb::DdlEntry& entry, uint64_t applied_position) {
   bool has_skipped_statement = false;
   for (const LoggedStatement& statement : get_or_throw(decode_statements(entry.sql_payload()))) {
     if (!try_replay_step(
-            fmt::format("skipped a statement at DDL log position {}", entry.position()),
+            fmt::format("skipped a statement at DDL log position {} ({})", entry.position(),
+                        describe_statement(statement)),
             [&] { retry_without_domain_checks([&] { replay_statement(statement); }); })) {
       has_skipped_statement = true;
+      get_registration().skipped_position = get_replay().position;
       remove_dropped_roles(statement);
     }
     report_replay_step();
@@ -179,6 +196,7 @@ ReplayOutcome replay_entry(const pb::DdlEntry& entry, const std::function<void()
   std::optional<EntryAttempts>& attempts = get_replay().attempts;
   if (!attempts) {
     attempts.emplace();
+    get_replay().position = entry.position();
     reset_replay_failures(!is_gateway_ready());
   }
   SharedState& shared_state = get_shared_state();

@@ -201,16 +201,42 @@ std::vector<std::string_view> list_target_schemas(Node* statement) {
   return names;
 }
 
+// PostgreSQL reserves the prefix pg_.
+bool is_temporary_schema(std::string_view name) {
+  return name.starts_with("pg_temp") || name.starts_with("pg_toast_temp");
+}
+
+/// These two require PostgreSQL mode.
+List* remove_temporary_schemas(List* names) {
+  List* permanent_names = NIL;
+  foreach_node(String, name, names) {
+    if (!is_temporary_schema(name->sval)) permanent_names = lappend(permanent_names, name);
+  }
+  return permanent_names;
+}
+
+// Later entries can rely on the other forms having been skipped: on a schema that was not dropped,
+// or that a role could still use.
+void restrict_revocation(Node* statement) {
+  if (IsA(statement, GrantStmt)) {
+    GrantStmt* grant = castNode(GrantStmt, statement);
+    if (!grant->is_grant && grant->targtype == ACL_TARGET_ALL_IN_SCHEMA)
+      grant->objects = remove_temporary_schemas(grant->objects);
+  } else if (IsA(statement, AlterDefaultPrivilegesStmt)) {
+    const AlterDefaultPrivilegesStmt* change = castNode(AlterDefaultPrivilegesStmt, statement);
+    foreach_node(DefElem, option, change->options) {
+      if (change->action->is_grant || std::string_view(option->defname) != "schemas") continue;
+      option->arg = reinterpret_cast<Node*>(remove_temporary_schemas(castNode(List, option->arg)));
+    }
+  }
+}
+
 /// True if a statement changes privileges in temporary schemas only. Throws for any other use of
 /// such a schema, which other gateways do not have.
 bool has_temporary_schemas(Node* statement) {
   const std::vector<std::string_view> names = list_target_schemas(statement);
-  // PostgreSQL reserves the prefix pg_.
-  const auto is_temporary = [](std::string_view name) {
-    return name.starts_with("pg_temp") || name.starts_with("pg_toast_temp");
-  };
-  if (std::ranges::none_of(names, is_temporary)) return false;
-  if (!std::ranges::all_of(names, is_temporary) || !IsA(statement, GrantStmt) ||
+  if (std::ranges::none_of(names, is_temporary_schema)) return false;
+  if (!std::ranges::all_of(names, is_temporary_schema) || !IsA(statement, GrantStmt) ||
       castNode(GrantStmt, statement)->targtype != ACL_TARGET_ALL_IN_SCHEMA) {
     throw_unsupported("this statement cannot name a temporary schema",
                       "Other gateways do not have the schema. Name only permanent ones.");
@@ -400,6 +426,19 @@ bool is_cluster_statement(Node* statement) {
 }
 
 }  // namespace
+
+void omit_temporary_schemas(const UtilityCall& call, NextStep<UtilityCall> run_next) {
+  if (!is_catalog_worker()) return run_next(call);
+  const auto [temporary_count, schema_count] = cpp_call([&] {
+    const std::vector<std::string_view> names = list_target_schemas(call.get_statement());
+    return std::pair(std::ranges::count_if(names, is_temporary_schema), std::ssize(names));
+  });
+  if (temporary_count == 0) return run_next(call);
+  if (temporary_count == schema_count) return;
+  PlannedStmt* planned = castNode(PlannedStmt, copyObjectImpl(call.planned));
+  restrict_revocation(planned->utilityStmt);
+  run_next(call.replace_statement(planned));
+}
 
 void wait_for_table_users(Node* statement) {
   if (IsA(statement, CommentStmt) || IsA(statement, GrantStmt) || is_concurrent_refresh(statement))

@@ -2,7 +2,7 @@
 // because PostgreSQL would accept many that Nyala cannot honor. Requires C++ mode.
 #pragma once
 
-#include "gateway/postgres.h"
+#include "gateway/postgres/hook_calls.h"
 
 namespace nyala {
 
@@ -15,6 +15,11 @@ enum class StatementScope {
 
 /// Throws SQLSTATE 0A000 for a statement that is not supported.
 StatementScope classify_statement(Node* statement);
+
+/// The hook step for a replayed statement that names temporary schemas, as version 0.3.0 logged
+/// them. It omits a statement that names no other schema, and removes them from a REVOKE on the
+/// objects of schemas. Requires PostgreSQL mode.
+void omit_temporary_schemas(const UtilityCall& call, NextStep<UtilityCall> run_next);
 
 /// Waits for the transactions that now use a relation which `statement` will change. Unlike the
 /// lock request itself, this does not make new queries wait behind a long scan. A replay ends the
