@@ -9,14 +9,16 @@
 
 **Fix.** `write_rows` and Python's writers submit the unapplied rows once more, and a producer resends its sequence number. They do not
 after a cancellation, if the session has submitted anything since, or if a later row with the same key was executed.
+A native commit routes the encoded rows of that table again by their keys, in the order of its tablets, which keeps the order of each key's rows.
 
 **Open.**
 
-- `submit_write` and a native commit still fail once. Dividing their encoded writes again would have to merge the queues of several
-  tablets, and staged rows exist only on the removed tablet. That was not attempted.
+- `submit_write` still fails once. Dividing its encoded writes again would merge the queues of several tablets, whose writes share
+  sequence numbers, so the new tablet would take one for a retry of the other. That was not attempted.
+- So does a commit that has staged rows on the removed tablet, where they are lost, or on the new one, where the moved rows cannot precede them.
 - A producer's new sequence with over `max_tablet_write_bytes` for a range that was divided is bound to its old parts. Its rows for that
   range are not stored, and it is [unknown in every resend](resend-across-other-bounds-is-unknown.md).
 
 **Cost.** One more lookup of the cached routes for each blocking write.
 
-**Test.** `tests/process/python/test_replaced_ranges.py`, and the expected failures in `tests/known_bugs/test_write_to_replaced_range_fails.py`.
+**Test.** `tests/process/python/test_replaced_ranges.py`, and the expected failure in `tests/known_bugs/test_write_to_replaced_range_fails.py`.

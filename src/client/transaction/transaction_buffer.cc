@@ -8,6 +8,7 @@
 #include "client/context.h"
 #include "client/write/batch_preparation.h"
 #include "client/write/operation_division.h"
+#include "common/check.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -19,6 +20,28 @@ bool needs_check(const Schema& schema, std::string_view operations, OutcomeSet a
     if (!allowed_outcomes.has_all(find_possible_outcomes(schema, reader))) return true;
   }
   return false;
+}
+
+/// True if the tablet has only rows, and has received none of them.
+bool is_movable(const BufferedTablet& buffered) {
+  return buffered.staged_chunk_count == 0 && !buffered.is_listed;
+}
+
+/// Returns the tablets of the newest routes that cover the unstaged rows of `buffered`, or nothing
+/// if a row has no range.
+std::optional<absl::flat_hash_set<const RemoteTablet*>> find_new_tablets(
+    const BufferedTablet& buffered) {
+  const TableRoutes& routes = *buffered.tablet->table->routes;
+  absl::flat_hash_set<const RemoteTablet*> tablets;
+  for (const std::string& chunk : buffered.chunks) {
+    for (ByteReader reader(chunk); !reader.is_at_end();) {
+      const auto parts = route_operations(routes, read_group(reader).operations);
+      if (!parts) return std::nullopt;
+      for (const uint32_t index : *parts | std::views::keys)
+        tablets.insert(routes.tablets[index].get());
+    }
+  }
+  return tablets;
 }
 
 }  // namespace
@@ -122,6 +145,19 @@ BufferedTablet& TransactionBuffer::find_or_add_tablet(const RoutesHandle& routes
   return tablets_.emplace_back(&tablet, routes->table->schema.version);
 }
 
+void TransactionBuffer::add_group(BufferedTablet& tablet, const OperationGroup& group) {
+  tablet.has_checked_rows |= group.allowed_outcomes.has_value();
+  if (tablet.chunks.empty() || tablet.chunks.back().size() + group.operations.size() >
+                                   context_.options.max_tablet_write_bytes) {
+    tablet.chunks.emplace_back();
+  }
+  std::string& chunk = tablet.chunks.back();
+  const size_t previous_size = chunk.size();
+  append_group(chunk, group);
+  buffered_bytes_ += chunk.size() - previous_size;
+  total_bytes_ += chunk.size() - previous_size;
+}
+
 Result<void> TransactionBuffer::add_writes(const TableHandle& table, const WriteBatch& batch,
                                            OutcomeSet allowed_outcomes) {
   RETURN_IF_ERROR(context_.router.check_cluster(*table));
@@ -153,19 +189,9 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
     BufferedTablet& tablet = find_or_add_tablet(submission.routes, *write.tablet);
     OperationGroup group{.batch_index = batch_count_,
                          .operations = submission.get_operations(write)};
-    if (needs_check(newest.schema, group.operations, allowed_outcomes)) {
+    if (needs_check(newest.schema, group.operations, allowed_outcomes))
       group.allowed_outcomes = allowed_outcomes;
-      tablet.has_checked_rows = true;
-    }
-    if (tablet.chunks.empty() ||
-        tablet.chunks.back().size() + group.operations.size() > max_chunk_bytes) {
-      tablet.chunks.emplace_back();
-    }
-    std::string& chunk = tablet.chunks.back();
-    const size_t previous_size = chunk.size();
-    append_group(chunk, group);
-    buffered_bytes_ += chunk.size() - previous_size;
-    total_bytes_ += chunk.size() - previous_size;
+    add_group(tablet, group);
     if (row_count > kMaxReportedRowCount) continue;
     for (const uint32_t row :
          std::span(submission.row_indexes).subspan(write.first_row, write.row_count)) {
@@ -219,8 +245,65 @@ std::vector<TableHandle> TransactionBuffer::list_tables() const {
   return {std::from_range, tables | std::views::values};
 }
 
+Result<bool> TransactionBuffer::replace_dropped_ranges() {
+  absl::flat_hash_set<const RemoteTable*> tables;
+  for (const BufferedTablet& buffered : tablets_) {
+    const RemoteTablet& tablet = buffered.tablet->find_chain_end();
+    if (!tablet.is_deleted || !tablet.successors.empty()) continue;
+    // The moved rows must precede those that their new tablet has, which staged ones prevent.
+    const auto is_unmovable = [this](const RemoteTablet* new_tablet) {
+      const auto position = positions_.find(get_position_key(*new_tablet));
+      return position != positions_.end() && !is_movable(tablets_[position->second]);
+    };
+    const auto new_tablets = find_new_tablets(buffered);
+    if (tablet.table->is_dropped || !is_movable(buffered) || !new_tablets ||
+        std::ranges::any_of(*new_tablets, is_unmovable)) {
+      return std::unexpected(make_deletion_error(tablet));
+    }
+    tables.insert(tablet.table);
+  }
+  if (tables.empty()) return false;
+  // The earlier rows of a key are in the earlier tablet, so they keep their order.
+  positions_.clear();
+  for (BufferedTablet& buffered : std::exchange(tablets_, {})) {
+    if (tables.contains(buffered.tablet->table) && is_movable(buffered)) {
+      route_rows_again(buffered);
+    } else {
+      positions_[get_position_key(*buffered.tablet)] = tablets_.size();
+      tablets_.push_back(std::move(buffered));
+    }
+  }
+  return true;
+}
+
+void TransactionBuffer::route_rows_again(const BufferedTablet& buffered) {
+  const RoutesHandle& routes = buffered.tablet->table->routes;
+  size_t first_row = 0;
+  for (const std::string& chunk : buffered.chunks) {
+    buffered_bytes_ -= chunk.size();
+    total_bytes_ -= chunk.size();
+    for (ByteReader reader(chunk); !reader.is_at_end();) {
+      const OperationGroup group = read_group(reader);
+      const size_t group_first_row = first_row;
+      const auto parts = route_operations(*routes, group.operations);
+      NYALA_CHECK(parts);
+      for (const auto& [index, part] : *parts) {
+        BufferedTablet& tablet = find_or_add_tablet(routes, *routes->tablets[index]);
+        tablet.schema_version = std::min(tablet.schema_version, buffered.schema_version);
+        add_group(tablet, {group.batch_index, group.allowed_outcomes, part.operations});
+        first_row += part.row_numbers.size();
+        if (row_count_ > kMaxReportedRowCount) continue;
+        for (const uint32_t row : part.row_numbers)
+          tablet.row_indexes.push_back(buffered.row_indexes[group_first_row + row]);
+      }
+    }
+  }
+}
+
 Result<bool> TransactionBuffer::adopt_newest_routes() {
   bool has_changed = divide_tablets();
+  ASSIGN_OR_RETURN(const bool has_moved_rows, replace_dropped_ranges());
+  has_changed |= has_moved_rows;
   for (BufferedTablet& buffered : tablets_) {
     while (buffered.tablet->is_deleted) {
       const auto& successors = buffered.tablet->successors;

@@ -58,7 +58,7 @@ class TransactionBuffer {
 
   std::vector<TableHandle> list_tables() const;
   /// Checks the rows against the newest known SQL rules of their tables, and moves those of a
-  /// truncated table to its new tablets. Returns false if that changes nothing.
+  /// truncated table or a replaced range to its new tablets. Returns false if that changes nothing.
   Result<bool> adopt_newest_routes();
 
   /// Divides the rows of each tablet that has several successors among those. Returns false if
@@ -88,6 +88,13 @@ class TransactionBuffer {
   const RemoteTablet* find_divided_tablet(const BufferedTablet& buffered) const;
   /// Appends `buffered`, or the parts into which it is divided, to tablets_.
   void add_divided_tablets(BufferedTablet buffered);
+  /// Routes the unstaged rows of each table with a dropped range again. Returns false if there is
+  /// no such table. An error changes nothing.
+  Result<bool> replace_dropped_ranges();
+  /// Requires that the newest routes cover the rows of `buffered`, which is not in tablets_.
+  void route_rows_again(const BufferedTablet& buffered);
+  /// The caller appends the group's rows to BufferedTablet::row_indexes.
+  void add_group(BufferedTablet& tablet, const OperationGroup& group);
   /// Calls `update_tablet` for each tablet that `table` lists, after adding it if necessary.
   void update_tablets(const TableHandle& table,
                       const std::function<void(BufferedTablet&)>& update_tablet);

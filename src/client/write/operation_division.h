@@ -1,6 +1,8 @@
-// Divides the encoded operations for one tablet among its successors.
+// Divides the encoded operations for one tablet among the tablets that have replaced it.
 #pragma once
 
+#include <map>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -22,5 +24,9 @@ std::vector<uint32_t> list_hash_offsets(const TableRoutes& routes, std::string_v
 /// Returns the part of each of the successors of `tablet`, whose keys `operations` must have.
 std::vector<DividedOperations> divide_operations(const RemoteTablet& tablet,
                                                  std::string_view operations);
+
+/// Returns the parts by index into routes.tablets, or nothing if no range covers one of the rows.
+std::optional<std::map<uint32_t, DividedOperations>> route_operations(const TableRoutes& routes,
+                                                                      std::string_view operations);
 
 }  // namespace nyala::client_internal

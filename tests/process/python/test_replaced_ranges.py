@@ -18,12 +18,16 @@ def cluster(create_cluster):
     return cluster
 
 
-def open_stale_table(cluster):
-    table = nyala.connect(cluster.directory).open_table("events")
+def replace_unbounded_range(cluster):
     session = cluster.open_connection()
     session.execute("SELECT nyala.drop_range_partition('events', '10', NULL)")
     session.execute("SELECT nyala.add_range_partition('events', '10', '20')")
     session.execute("SELECT nyala.add_range_partition('events', '20', '30')")
+
+
+def open_stale_table(cluster):
+    table = nyala.connect(cluster.directory).open_table("events")
+    replace_unbounded_range(cluster)
     return table
 
 
@@ -74,3 +78,34 @@ def test_a_row_without_a_new_range_is_not_applied(cluster):
     assert raised.value.code == "SCHEMA_MISMATCH"
     assert list(raised.value.result.outcomes) == [RowOutcome.INSERTED, RowOutcome.NOT_APPLIED]
     assert fetch_totals(cluster) == {5: 1}
+
+
+@pytest.mark.parametrize("repeat_count", [1, 100_000])
+def test_a_commit_applies_each_row_once_in_the_new_ranges(cluster, repeat_count):
+    client = nyala.connect(cluster.directory)
+    table = client.open_table("events")
+    replace_unbounded_range(cluster)
+    rows = [{"id": index, "day": day, "total": 1} for index in range(4) for day in (15, 5, 25)]
+    with client.create_transaction() as transaction:
+        transaction.upsert(table, rows * repeat_count, increment="total")
+    assert fetch_totals(cluster) == dict.fromkeys((5, 15, 25), 4 * repeat_count)
+
+
+def test_a_commit_keeps_the_order_of_rows_before_and_after_the_replacement(cluster):
+    client = nyala.connect(cluster.directory)
+    table = client.open_table("events")
+    with client.create_transaction() as transaction:
+        transaction.upsert(table, {"id": [1, 1], "day": [15, 25], "total": [1, 1]})
+        replace_unbounded_range(cluster)
+        transaction.upsert(client.open_table("events"), {"id": [1], "day": [15], "total": [2]})
+    assert fetch_totals(cluster) == {15: 2, 25: 1}
+
+
+def test_a_commit_with_a_row_without_a_new_range_has_no_effect(cluster):
+    client = nyala.connect(cluster.directory)
+    table = client.open_table("events")
+    replace_unbounded_range(cluster)
+    with pytest.raises(nyala.Error) as raised, client.create_transaction() as transaction:
+        transaction.upsert(table, {"id": [1, 1, 1], "day": [5, 15, 35], "total": [1, 1, 1]})
+    assert raised.value.code == "SCHEMA_MISMATCH"
+    assert fetch_totals(cluster) == {}
