@@ -8,7 +8,7 @@ a full disk, or a cancelled statement. This is the judgement of the list of 0.4.
 | [Aborted chunks](../bugs/fixed/disk-space/aborted-chunks-keep-disk-full.md), [a stalled commit](../bugs/fixed/disk-space/executing-commit-blocks-drop.md), [new tablets](../bugs/fixed/disk-space/new-tablets-on-full-disks-block-reads.md) | Yes, fixed | A full disk |
 | [An abandoned dry run](../bugs/fixed/transactions/cancelled-dry-run-blocks-table.md) | Yes, fixed | One client dies |
 | [An old handle](../bugs/fixed/table-changes/old-handle-stalls-during-range-drop.md) | Yes, fixed | One server is down |
-| [A moved tablet without masters](../bugs/open/moved-tablet-is-unreachable-without-masters.md) | No | Most masters are down, and the client did not use the tablet while all its replicas moved |
+| [A moved tablet without masters](../bugs/fixed/replication/moved-tablet-is-unreachable-without-masters.md) | No | Most masters are down, and the client did not use the tablet while all its replicas moved |
 | [A lost participant](../bugs/open/prepared-work-waits-for-lost-participant.md) | No | A client and a majority of a tablet fail together |
 | [The WAL's reserve](../bugs/open/limits-of-full-disks.md) | No | About 30 restarts on a full disk |
 | [A full copy-on-write disk](../bugs/open/full-copy-on-write-disk-stops-reads.md) | No | With one such disk, the other replicas serve. With most, upserts stop on any file system |

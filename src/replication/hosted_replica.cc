@@ -17,6 +17,8 @@ constexpr size_t kMaxTransferTicks = kTicksPerFailureTimeout / 2;
 constexpr uint64_t kTicksPerCopyOffer = kTicksPerFailureTimeout / 2;
 /// A transfer that fails blocks writes meanwhile, so attempts are this far apart.
 constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
+/// When a new leader with an apply backlog offers its leadership before that interval has passed.
+constexpr std::array<size_t, 3> kEarlyOfferTicks{3, 6, 12};
 constexpr size_t kMaxBlockedTicks = 4 * kTicksPerFailureTimeout;
 /// A follower applies when this much has accumulated, and at these intervals.
 constexpr size_t kApplyBatchBytes = 32 << 10;
@@ -87,6 +89,12 @@ LeaderHint HostedReplica::get_leader_hint() const {
           leader_id == context_.options.server_id ? context_.options.address
                                                   : context_.transport->get_peer_address(leader_id),
           get_term()};
+}
+
+LeaderHint HostedReplica::choose_former_peer() {
+  if (!phase_.is_in<phase::Tombstone>() || former_peers_.empty()) return {};
+  std::ranges::rotate(former_peers_, former_peers_.begin() + 1);
+  return {former_peers_.back().server_id, former_peers_.back().address};
 }
 
 ReplicaStatus HostedReplica::get_status() const {
@@ -443,6 +451,7 @@ void HostedReplica::report_status_change() {
       std::ranges::all_of(group_.get_configuration().members, &Member::is_voter);
   if (status == reported_status_) return;
   const StatusSummary previous = std::exchange(reported_status_, status);
+  if (status.leader_id && !is_leader()) previous_leader_id_ = status.leader_id;
   if (status.latest_configuration_index != previous.latest_configuration_index ||
       status.term != previous.term) {
     context_.are_members_changed = true;
@@ -524,9 +533,13 @@ void HostedReplica::offer_leadership_if_lagging() {
   const bool is_lagging = is_running() && group_.has_committed_in_term() &&
                           get_applier()->get_applied_index() < term_start_index;
   backlog_tick_count_ = is_lagging ? backlog_tick_count_ + 1 : 0;
-  if (!is_lagging || backlog_tick_count_ % kTicksPerTransferAttempt != 0) return;
+  if (!is_lagging) return;
+  // The previous leader may have left in order to be removed, so it gets no early offer.
+  const bool is_early_offer = std::ranges::contains(kEarlyOfferTicks, backlog_tick_count_);
+  if (!is_early_offer && backlog_tick_count_ % kTicksPerTransferAttempt != 0) return;
   for (const Progress& progress : group_.get_progress()) {
-    if (progress.is_voter && progress.server_id != context_.options.server_id) {
+    if (progress.is_voter && progress.server_id != context_.options.server_id &&
+        !(is_early_offer && progress.server_id == previous_leader_id_)) {
       send_message(
           progress.server_id,
           {.kind = MessageKind::kTransferQuery, .term = get_term(), .index = term_start_index});

@@ -30,6 +30,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   LogIndex get_commit_index() const override { return group_.get_commit_index(); }
   bool is_leader() const override { return group_.is_leader(); }
   LeaderHint get_leader_hint() const override;
+  /// For a tombstone: the other members of its last configuration in turn, until a restart.
+  LeaderHint choose_former_peer();
   ReplicaStatus get_status() const override;
   bool has_free_disk_space(uint64_t size_bytes) const override;
   Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
@@ -278,6 +280,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   uint64_t next_transfer_tick_ = 0;
   /// The ticks for which the first entry of this leader's term has been committed but not applied.
   size_t backlog_tick_count_ = 0;
+  /// The last leader other than this replica.
+  ServerId previous_leader_id_;
   /// That of the clock at the last proposal.
   uint64_t clock_step_count_ = 0;
 
@@ -293,6 +297,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   uint64_t deletion_count_ = 0;
   /// The index of the latest configuration that an offer or a removal has named.
   LogIndex membership_index_;
+  /// For choose_former_peer.
+  std::vector<Member> former_peers_;
 
   uint64_t next_flush_request_tick_ = 0;
 

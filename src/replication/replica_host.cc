@@ -208,7 +208,11 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   void confirm_leadership(std::span<const TabletId> tablet_ids, Duration timeout,
                           ReadCallback on_done) override {
-    read_coordinator_.confirm_leadership(tablet_ids, timeout, std::move(on_done));
+    read_coordinator_.confirm_leadership(
+        tablet_ids, timeout, [this, on_done = std::move(on_done)](Result<ReadGrant> grant) mutable {
+          if (grant) add_former_peer_hints(grant->rejections);
+          on_done(std::move(grant));
+        });
   }
 
   void wait_until_safe(std::span<const TabletId> tablet_ids, Timestamp timestamp, Duration timeout,
@@ -401,6 +405,15 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   }
 
   void schedule_flush() override { context_->schedule_flush(); }
+
+  /// With these hints, a client finds a tablet that has moved although no master answers.
+  void add_former_peer_hints(std::vector<TabletRejection>& rejections) {
+    for (TabletRejection& rejection : rejections) {
+      HostedReplica* replica = find_hosted_replica(rejection.tablet_id);
+      if (rejection.code == ErrorCode::kNotFound && replica != nullptr)
+        rejection.leader_hint = replica->choose_former_peer();
+    }
+  }
 
   /// Destroys the dropped replicas that need no record and that nothing refers to.
   void release_dropped_replicas() {

@@ -25,6 +25,8 @@ constexpr Duration kMaxRangeDropWait = 5s;
 constexpr Duration kStaleRefreshInterval = 50ms;
 /// Other failures are left to hints for this long, which is also their refresh interval.
 constexpr Duration kFailureRefreshInterval = 2s;
+/// A tablet is searched for once it has failed, and the masters have not answered, for this long.
+constexpr Duration kSearchInterval = 1s;
 
 /// Returns true if `tablet`, which `routes` lacks, has got several successors.
 bool link_successors(RemoteTablet& tablet, const Partition& partition, const TableRoutes& routes) {
@@ -310,11 +312,13 @@ void Router::refresh_table(RemoteTable& table, Duration min_interval) {
     return;
   }
   table.is_refreshing = true;
+  if (!table.unanswered_refresh_time) table.unanswered_refresh_time = scheduler_.get_time();
   pb::GetTableRequest request;
   request.set_table_id(table.routes->table->id.value);
   fetch_table(request, kRefreshTimeout, [this, &table](const Result<TableHandle>& result) {
     table.is_refreshing = false;
     table.last_refresh_time = scheduler_.get_time();
+    if (result) table.unanswered_refresh_time.reset();
     if (!result && result.error().code == ErrorCode::kNotFound) mark_dropped(table);
   });
 }
@@ -358,8 +362,11 @@ void Router::handle_failure(RemoteTablet& tablet, RemoteServer& server, const Ta
   } else if (failure_duration > kFailureRefreshInterval) {
     refresh_table(*tablet.table, kFailureRefreshInterval);
   }
+  if (failure_duration > kSearchInterval) search_tablet(tablet);
   if (tablet.leader != &server) return;
-  if (!failure.leader_address.empty() && failure.leader_address != server.address) {
+  // With kNotFound, the hint is only a former peer.
+  if (code != ErrorCode::kNotFound && !failure.leader_address.empty() &&
+      failure.leader_address != server.address) {
     return set_leader(tablet, servers_.get_server(failure.leader_address));
   }
   const bool may_still_lead = code == ErrorCode::kResourceExhausted ||
@@ -407,36 +414,57 @@ void Router::probe_leader(RemoteTablet& tablet) {
   tablet.next_probe_time = now + kProbeInterval;
   if (servers_.get_idle_duration(*tablet.leader) > kFailureRefreshInterval) {
     refresh_table(*tablet.table, kFailureRefreshInterval);
+    search_tablet(tablet);
   }
-  if (tablets_to_probe_.empty()) {
-    scheduler_.get_loop().defer_task(lifetime_.guard_callback([this] { send_probes(); }));
-  }
+  schedule_probes();
   tablets_to_probe_.push_back(tablet.shared_from_this());
 }
 
+void Router::search_tablet(RemoteTablet& tablet) {
+  const MonotonicTime now = scheduler_.get_time();
+  if (now - tablet.table->unanswered_refresh_time.value_or(now) < kSearchInterval ||
+      now < tablet.next_search_time) {
+    return;
+  }
+  tablet.next_search_time = now + kSearchInterval;
+  schedule_probes();
+  tablets_to_search_[tablet.id] = tablet.shared_from_this();
+}
+
+void Router::schedule_probes() {
+  if (tablets_to_probe_.empty() && tablets_to_search_.empty())
+    scheduler_.get_loop().defer_task(lifetime_.guard_callback([this] { send_probes(); }));
+}
+
 void Router::send_probes() {
-  std::map<Address, std::map<TabletId, std::shared_ptr<RemoteTablet>>> tablets_by_server;
+  std::map<Address, TabletMap> tablets_by_server;
+  if (const TabletMap tablets = std::exchange(tablets_to_search_, {}); !tablets.empty()) {
+    for (const RemoteServer& server : servers_.get_servers()) {
+      if (!servers_.is_unresponsive(server)) tablets_by_server[server.address] = tablets;
+    }
+  }
   for (const auto& tablet : std::exchange(tablets_to_probe_, {})) {
     for (RemoteServer* replica : tablet->replicas) {
       if (replica == tablet->leader || servers_.is_unresponsive(*replica)) continue;
       tablets_by_server[replica->address][tablet->id] = tablet;
     }
   }
-  for (auto& [address, tablets] : tablets_by_server) {
-    LatestSnapshotRequest request{.timeout = 1s};
-    for (const auto& [id, tablet] : tablets) request.tablets.push_back(id);
-    RemoteServer& server = servers_.get_server(address);
-    servers_.check_server(server);
-    servers_.send_call(
-        server, kLatestSnapshotMethod, encode_message(request),
-        [this, &server, probed = std::move(tablets)](const Result<SharedBytes>& bytes) {
-          handle_probe_response(server, probed, bytes);
-        });
-  }
+  for (auto& [address, tablets] : tablets_by_server)
+    send_probe(servers_.get_server(address), std::move(tablets));
 }
 
-void Router::handle_probe_response(RemoteServer& server,
-                                   const std::map<TabletId, std::shared_ptr<RemoteTablet>>& tablets,
+void Router::send_probe(RemoteServer& server, TabletMap tablets) {
+  LatestSnapshotRequest request{.timeout = 1s};
+  for (const auto& [id, tablet] : tablets) request.tablets.push_back(id);
+  servers_.check_server(server);
+  servers_.send_call(
+      server, kLatestSnapshotMethod, encode_message(request),
+      [this, &server, probed = std::move(tablets)](const Result<SharedBytes>& bytes) {
+        handle_probe_response(server, probed, bytes);
+      });
+}
+
+void Router::handle_probe_response(RemoteServer& server, const TabletMap& tablets,
                                    const Result<SharedBytes>& bytes) {
   const auto response = servers_.decode_response<LatestSnapshotResponse>(bytes);
   if (!response) return;
@@ -448,8 +476,14 @@ void Router::handle_probe_response(RemoteServer& server,
   for (const TabletError& failure : response->errors) {
     const auto found = tablets.find(failure.tablet_id);
     if (found == tablets.end() || failure.leader_address.empty()) continue;
+    const size_t known_server_count = servers_.get_server_count();
     RemoteServer& hinted = servers_.get_server(failure.leader_address);
-    if (!servers_.is_unresponsive(hinted)) set_leader(*found->second, hinted);
+    if (failure.error.code != ErrorCode::kNotFound) {
+      if (!servers_.is_unresponsive(hinted)) set_leader(*found->second, hinted);
+    } else if (servers_.get_server_count() != known_server_count) {
+      // A removed replica names a former peer, which the next search would ask anyway.
+      send_probe(hinted, tablets);
+    }
   }
 }
 

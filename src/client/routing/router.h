@@ -1,7 +1,8 @@
 // Maps keys to tablets and tablets to servers, and keeps both current.
 //
 // Leaders are found from the servers' hints and by trying replicas in turn. The master is asked
-// only in the background, so routing continues while it is down.
+// only in the background, so routing continues while it is down. A tablet that has left all of its
+// known replicas is then searched for on the other servers.
 #pragma once
 
 #include <absl/container/inlined_vector.h>
@@ -55,6 +56,7 @@ struct RemoteTablet : std::enable_shared_from_this<RemoteTablet> {
   bool is_deleted = false;
   uint32_t next_candidate_index = 0;
   MonotonicTime next_probe_time;
+  MonotonicTime next_search_time;
   /// Until then, writes do not share a request with those of healthy tablets.
   MonotonicTime isolation_end_time;
 };
@@ -96,6 +98,8 @@ struct RemoteTable {
   bool has_split_tablet = false;
   bool is_refreshing = false;
   std::optional<MonotonicTime> last_refresh_time;
+  /// The start of the first refresh since the last one that succeeded.
+  std::optional<MonotonicTime> unanswered_refresh_time;
   bool has_requested_expansion = false;
   /// These two are for Router::record_written_bytes.
   size_t written_bytes = 0;
@@ -160,14 +164,19 @@ class Router {
   void observe_leader(RemoteTablet& tablet, const Address& leader_address);
 
  private:
+  using TabletMap = std::map<TabletId, std::shared_ptr<RemoteTablet>>;
+
   /// After `range_drop_deadline`, it accepts GetTableResponse.before_range_drop.
   void poll_table(const pb::GetTableRequest& request, Duration timeout,
                   MonotonicTime range_drop_deadline, Callback<TableHandle> on_result);
   void install_routes(RemoteTable& remote_table, TableHandle table);
   void rotate_leader(RemoteTablet& tablet);
+  /// Probes every known server, if the masters do not answer. Rate-limited and batched.
+  void search_tablet(RemoteTablet& tablet);
+  void schedule_probes();
   void send_probes();
-  void handle_probe_response(RemoteServer& server,
-                             const std::map<TabletId, std::shared_ptr<RemoteTablet>>& tablets,
+  void send_probe(RemoteServer& server, TabletMap tablets);
+  void handle_probe_response(RemoteServer& server, const TabletMap& tablets,
                              const Result<SharedBytes>& bytes);
 
   Scheduler& scheduler_;
@@ -179,6 +188,7 @@ class Router {
   std::map<TableId, RemoteTable> tables_;
   uint64_t division_count_ = 0;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
+  TabletMap tablets_to_search_;
   MonotonicTime next_discovery_time_;
   Lifetime lifetime_;
 };

@@ -55,6 +55,8 @@ class ServerPool {
   /// The result lives as long as the pool.
   RemoteServer& get_server(const Address& address);
   size_t get_server_count() const { return servers_.size(); }
+  /// Ordered by RemoteServer::index.
+  std::deque<RemoteServer>& get_servers() { return servers_; }
   Timestamp get_catalog_commit_time() const { return catalog_commit_time_; }
   void observe_catalog_commit_time(Timestamp commit_time) {
     catalog_commit_time_ = std::max(catalog_commit_time_, commit_time);

@@ -301,6 +301,10 @@ void HostedReplica::remove_replica(LogIndex configuration_index, CompletionCallb
                                     tablet_id_, configuration_index, member_index));
         }
         membership_index_ = configuration_index;
+        if (!configuration.members.empty()) former_peers_ = configuration.members;
+        std::erase_if(former_peers_, [this](const Member& member) {
+          return member.server_id == context_.options.server_id;
+        });
         delete_data(StoredState::kTombstone, std::move(on_done));
       },
       std::move(on_done));

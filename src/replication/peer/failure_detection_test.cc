@@ -379,6 +379,25 @@ TEST(FailureDetection, a_new_leader_with_an_apply_backlog_yields_to_a_current_fo
   }
 }
 
+TEST(FailureDetection, a_new_leader_with_an_apply_backlog_delays_writes_by_under_a_second) {
+  for (const bool is_crash : {false, true}) {
+    for (const size_t lagging_index : {1, 2}) {
+      SCOPED_TRACE(fmt::format("is_crash={} lagging_index={}", is_crash, lagging_index));
+      BalancedHosts cluster;
+      cluster.suspend_applies(lagging_index);
+      ASSERT_TRUE(cluster.write_value(kFirstTabletId));
+      cluster.get_simulation().run_for(1s);
+      if (is_crash) {
+        cluster.get_host(0).machine->kill_process();
+      } else {
+        cluster.get_host(0).host->resign_leaderships(10s, [] {});
+      }
+      cluster.get_simulation().run_for(800ms);
+      EXPECT_EQ(cluster.find_leader(kFirstTabletId), &cluster.get_host(3 - lagging_index));
+    }
+  }
+}
+
 TEST(FailureDetection, a_new_leader_stays_while_every_follower_has_an_apply_backlog) {
   BalancedHosts cluster;
   cluster.suspend_applies(1);

@@ -451,7 +451,8 @@ std::vector<TabletError> ReadService::convert_rejections(
       continue;
     }
     if (code == ErrorCode::kNotFound) {
-      errors.push_back(make_absent_tablet_error(host_, tablet_id));
+      errors.push_back(make_tablet_error(
+          tablet_id, make_absent_tablet_error(host_, tablet_id).error, leader_hint));
       continue;
     }
     errors.push_back(make_tablet_error(

@@ -16,7 +16,10 @@ versions ignore the offer. The 3 s exceed the masters' longest retry delay, so t
 Not built: a target that refuses `kCampaignNow` would delay a shutdown or a move when every voter has a backlog. A later
 campaign of such a replica would not cover transfers, or a backlog that it learns of only from its own commit index.
 
-**Cost.** The tablet still stalls for about 3 s, and has one more transfer. `nyala status` still does not show an apply backlog.
+**The remaining stall.** The tablet then still stalled for 3 s. Only the predecessor needs that delay, so the other voters now also get offers after 3, 6 and 12 ticks.
+An offer at every third tick was rejected on paper: a target that fails its transfers would keep the log closed, and so block its own removal.
+
+**Cost.** The tablet stalls for about 0.4 s, and has one more transfer. So does a new leader that needs that long for an ordinary backlog. `nyala status` still does not show an apply backlog.
 
 **Tests.** `FailureDetection.a_new_leader_with_an_apply_backlog_yields_to_a_current_follower` fails without the fix, after a
-resignation and after a crash. The two tests after it cover a resignation and a removal while every follower has a backlog.
+resignation and after a crash. The next test bounds the stall, and fails without the early offers. The two after that cover a resignation and a removal while every follower has a backlog.
