@@ -74,7 +74,8 @@ std::optional<std::map<uint32_t, DividedOperations>> route_operations(const Tabl
                                                                       std::string_view operations) {
   constexpr uint32_t kNoTablet = UINT32_MAX;
   std::map<uint32_t, DividedOperations> parts = divide_by_key(
-      operations, [&](std::string_view key) { return routes.find_tablet(key).value_or(kNoTablet); });
+      operations,
+      [&](std::string_view key) { return routes.find_tablet(key).value_or(kNoTablet); });
   if (parts.contains(kNoTablet)) return std::nullopt;
   return parts;
 }
