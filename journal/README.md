@@ -169,7 +169,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
-- [A moved tablet is unreachable while the masters are down (open)](bugs/open/moved-tablet-is-unreachable-without-masters.md)
+- [A moved tablet is unreachable while the masters are down (open)](bugs/fixed/replication/moved-tablet-is-unreachable-without-masters.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [PostgreSQL 18.6 crashes on a constant grouping set in a policy of an inlined function (open)](bugs/open/postgresql-crashes-on-constant-grouping-sets.md)
