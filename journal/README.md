@@ -181,7 +181,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A resend applies after a recovery has given up a truncated tablet](bugs/open/resend-applies-again-after-recovered-truncation.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
 - [A tablet server that has missed a rewrite is no survivor of the table](bugs/open/survivor-of-missed-rewrite-has-no-rows.md)
-- [A table that is restored alone lacks its partitions](bugs/open/table-restore-loses-partitions.md)
+- [A table that is restored alone lacks its partitions](bugs/fixed/backup/table-restore-loses-partitions.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write ignores another block's upsert that has returned](bugs/open/write-ignores-returned-upsert.md)

@@ -1,4 +1,4 @@
-"""pg_restore --table of a partition restores no row.
+"""pg_restore --data-only --table of a partition restores no row.
 
 journal/bugs/open/partition-is-a-view.md has the cause.
 """

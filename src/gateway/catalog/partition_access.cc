@@ -1,9 +1,11 @@
 #include "gateway/catalog/partition_access.h"
 
+#include "gateway/catalog/partition_defaults.h"
 #include "gateway/catalog/partition_dump.h"
 #include "gateway/catalog/partition_views.h"
 
 extern "C" {
+#include <catalog/pg_attrdef_d.h>
 #include <catalog/pg_authid_d.h>
 #include <optimizer/clauses.h>
 #include <optimizer/optimizer.h>
@@ -176,6 +178,7 @@ bool resolve_node(Node* node, void* context) {
   foreach_node(RangeTblEntry, entry, query->rtable) {
     if (entry->relkind == RELKIND_VIEW) resolve_view(query, entry, access);
     if (entry->relkind == RELKIND_RELATION) check_only_clause(query, entry, *access.call);
+    if (entry->relid == AttrDefaultRelationId) resolve_default_expressions(query);
     if (entry->rtekind == RTE_FUNCTION) functions = lappend(functions, entry);
   }
   if (query->hasSubLinks || query->cteList != NIL) {

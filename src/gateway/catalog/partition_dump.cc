@@ -79,7 +79,7 @@ void check_dump_query(const PlannerCall& call) {
     ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
             errmsg("pg_dump cannot dump the rows of partition \"%s\" without its table",
                    get_rel_name(incomplete_partition.view_id)),
-            errhint("Dump the table too, or export the partition with COPY."));
+            errhint("Dump the table too, export the partition with COPY, or pass --schema-only."));
   }
 }
 

@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include <map>
+
 #include "client/tombstones.h"
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/backup/logged_row_security.h"
@@ -22,9 +24,19 @@ constexpr size_t kMaxDefinitionBytes = 1 << 30;
 using TableEntry = pb::ListTablesResponse::Entry;
 
 struct TableSelection {
+  pb::BackupManifest::Table describe_table(const TableEntry& entry) const {
+    pb::BackupManifest::Table table;
+    *table.mutable_definition() = entry.table();
+    if (const auto found = objects.find(entry.table().name()); found != objects.end())
+      *table.mutable_objects() = found->second;
+    return table;
+  }
+
   uint64_t catalog_version = 0;
   bool may_lack_row_security = false;
   std::vector<TableEntry> entries;
+  /// By the name of the table.
+  std::map<std::string, pb::TableObjects> objects;
 };
 
 /// Tables whose definitions were current at one leased snapshot.
@@ -41,6 +53,7 @@ Result<TableSelection> select_tables(BlockingClient& client,
                                      std::span<const std::string> requested_names) {
   pb::ListTablesRequest request;
   request.set_checks_row_security(true);
+  request.set_includes_sql_objects(true);
   ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
                    call_master(client, kListTablesMethod, request, kCatalogTimeout));
   const auto get_name = [](const TableEntry& entry) { return entry.table().name(); };
@@ -58,6 +71,8 @@ Result<TableSelection> select_tables(BlockingClient& client,
     if (names.empty() || std::ranges::contains(names, get_name(entry)))
       selection.entries.push_back(entry);
   }
+  for (const pb::TableObjects& objects : response.sql_objects().table_objects())
+    selection.objects[objects.table_name()] = objects;
   return selection;
 }
 
@@ -128,11 +143,12 @@ Result<BackupSource> try_open_source(BlockingClient& client, const BackupOptions
     RETURN_IF_ERROR(wait_for_decisions(client, source));
   }
   ASSIGN_OR_RETURN(source.selection, select_tables(client, names));
-  const auto encode_definition = [](const TableEntry& entry) {
-    return entry.table().SerializeAsString();
+  const auto encode_definition = [](const TableSelection& selection, const TableEntry& entry) {
+    return selection.describe_table(entry).SerializeAsString();
   };
   if (!std::ranges::equal(initial_selection.entries, source.selection.entries, {},
-                          encode_definition, encode_definition)) {
+                          std::bind_front(encode_definition, std::cref(initial_selection)),
+                          std::bind_front(encode_definition, std::cref(source.selection)))) {
     return make_error(ErrorCode::kConflict,
                       "table definitions kept changing; pause DDL, or name the tables to back up");
   }
@@ -252,7 +268,7 @@ Result<BackupSummary> save_source(BlockingClient& client, FileSystem& file_syste
   manifest.set_includes_schema_names(true);
   manifest.set_includes_row_security(true);
   for (const TableEntry& entry : source.selection.entries)
-    *manifest.add_tables()->mutable_definition() = entry.table();
+    *manifest.add_tables() = source.selection.describe_table(entry);
   if (options.includes_ddl_log()) {
     RETURN_IF_ERROR(add_ddl_log(client, source.ddl_position, manifest));
   } else {

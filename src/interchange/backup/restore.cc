@@ -83,6 +83,15 @@ class Restoration {
     }
     for (const pb::BackupManifest::Table& source : manifest_.tables()) {
       if (!names.empty() && !std::ranges::contains(names, get_name(source))) continue;
+      if (!restores_ddl_log_ && source.objects().is_unpopulated_view()) {
+        // As a table, it would answer queries with no rows.
+        const std::string message = fmt::format(
+            "materialized view \"{}\" was not populated, so only the DDL log restores it",
+            get_name(source));
+        if (!names.empty()) return make_error(ErrorCode::kUnsupported, "{}", message);
+        observer_.report_notice(message);
+        continue;
+      }
       InputFile file;
       InputFile tombstone_file;
       if (!options_.is_cleanup) {
@@ -117,6 +126,9 @@ class Restoration {
       // Without its statement, a materialized view becomes a table.
       if (!restores_ddl_log_ && definition.has_sql_rules())
         definition.mutable_sql_rules()->clear_is_materialized_view();
+      // It remains from an earlier restore until a gateway has corrected the rules.
+      if (definition.sql_rules().details().has_restored_objects())
+        definition.mutable_sql_rules()->mutable_details()->clear_restored_objects();
       definitions.push_back(&definition);
     }
     ASSIGN_OR_RETURN(logged_clauses_.supplied_options,
@@ -145,7 +157,7 @@ class Restoration {
       RETURN_IF_ERROR(check_sql_objects(response));
       return response.catalog_version();
     }
-    if (needs_log_parts()) RETURN_IF_ERROR(check_log_parts_are_enabled());
+    if (needs_log_parts()) RETURN_IF_ERROR(check_feature(Feature::kRestoredLogParts));
     ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client_, response.catalog_version()));
     if (is_new_cluster && !has_sql_statements(entries)) return response.catalog_version();
     return make_error(ErrorCode::kAlreadyExists,
@@ -176,7 +188,10 @@ class Restoration {
       }
       summary.row_count += table.source.row_count();
     }
-    if (!restores_ddl_log_) RETURN_IF_ERROR(share_sequences());
+    if (!restores_ddl_log_) {
+      RETURN_IF_ERROR(share_sequences());
+      RETURN_IF_ERROR(select_table_objects());
+    }
     RETURN_IF_ERROR(publish_tables());
     if (!restores_ddl_log_ && has_sql_statements(manifest_.ddl_log())) {
       observer_.report_notice(fmt::format(
@@ -193,13 +208,46 @@ class Restoration {
     return restores_ddl_log_ && manifest_.ByteSizeLong() > kMaxUndividedLogBytes;
   }
 
-  Result<void> check_log_parts_are_enabled() {
+  Result<void> check_feature(Feature feature) {
     ASSIGN_OR_RETURN(
         const pb::VersionStatus status,
         call_master(client_, kGetVersionStatusMethod, pb::VersionRequest(), kCatalogTimeout));
     VersionGate gate;
     gate.observe_cluster_version(status.versions().cluster_version());
-    return gate.check_feature(Feature::kRestoredLogParts);
+    return gate.check_feature(feature);
+  }
+
+  /// Removes the tables' objects that gateways could not create, with a notice for each.
+  Result<void> select_table_objects() {
+    if (std::ranges::none_of(tables_, [](const auto& table) { return table.source.has_objects(); }))
+      return {};
+    const Result<void> enabled = check_feature(Feature::kTableObjects);
+    if (!enabled && enabled.error().code != ErrorCode::kUnsupported) return enabled;
+    ASSIGN_OR_RETURN(const pb::ListTablesResponse cluster, list_tables());
+    const std::set<std::string> table_names = list_table_names(cluster);
+    for (RestoredTable& table : tables_) {
+      if (!table.source.has_objects()) continue;
+      if (!enabled) {
+        observer_.report_notice(fmt::format("table \"{}\" is restored without its SQL objects: {}",
+                                            table.source.definition().name(),
+                                            enabled.error().message));
+        table.source.clear_objects();
+        continue;
+      }
+      for (const std::string& notice : remove_unavailable_objects(
+               *table.source.mutable_objects(), cluster.sql_objects(), table_names)) {
+        observer_.report_notice(notice);
+      }
+    }
+    return {};
+  }
+
+  /// Returns the names of the tables that exist after the restore.
+  std::set<std::string> list_table_names(const pb::ListTablesResponse& cluster) const {
+    std::set<std::string> table_names;
+    for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());
+    for (const RestoredTable& table : tables_) table_names.insert(table.source.definition().name());
+    return table_names;
   }
 
   bool is_row_security_unknown() const {
@@ -248,9 +296,7 @@ class Restoration {
 
   /// Rejects a table that gateways could not define whole without the DDL log.
   Result<void> check_sql_objects(const pb::ListTablesResponse& cluster) const {
-    std::set<std::string> table_names;
-    for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());
-    for (const RestoredTable& table : tables_) table_names.insert(table.source.definition().name());
+    const std::set<std::string> table_names = list_table_names(cluster);
     for (const RestoredTable& table : tables_) {
       pb::TableDefinition definition = table.source.definition();
       if (std::ranges::contains(cluster.sql_objects().relation_names(), definition.name())) {
@@ -381,6 +427,8 @@ class Restoration {
       if (std::ranges::contains(manifest_.unconfirmed_sequence_ids(), sequence.sequence_id()))
         sequence.set_is_unconfirmed(true);
     }
+    if (!restores_ddl_log_ && table.source.has_objects())
+      *rules.mutable_details()->mutable_restored_objects() = table.source.objects();
     return rules;
   }
 
@@ -394,7 +442,8 @@ class Restoration {
       pb::TableChange& rename = *request.add_changes();
       rename.set_table_id(table.table_id);
       rename.set_rename_table(table.source.definition().name());
-      if (has_rules(table.source.definition().sql_rules())) {
+      if (has_rules(table.source.definition().sql_rules()) ||
+          (!restores_ddl_log_ && table.source.has_objects())) {
         pb::TableChange& rule_change = *request.add_changes();
         rule_change.set_table_id(table.table_id);
         *rule_change.mutable_set_sql_rules() = make_stored_rules(table);
@@ -408,9 +457,11 @@ class Restoration {
       creation.mutable_change()->mutable_create_table();
       *creation.mutable_table() = table.source.definition();
       creation.mutable_table()->set_table_id(table.table_id);
-      *creation.mutable_table()->mutable_sql_rules() = table.standalone_rules;
-      creation.mutable_table()->mutable_sql_rules()->set_is_restored(true);
-      add_null_defaults(table.schema, *creation.mutable_table()->mutable_sql_rules());
+      pb::SqlRules& rules = *creation.mutable_table()->mutable_sql_rules() = table.standalone_rules;
+      rules.set_is_restored(true);
+      add_null_defaults(table.schema, rules);
+      if (table.source.has_objects())
+        *rules.mutable_details()->mutable_restored_objects() = table.source.objects();
     }
     if (restores_ddl_log_) append_ddl_log(request);
     return request;

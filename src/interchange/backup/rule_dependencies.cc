@@ -142,4 +142,33 @@ Result<void> check_rule_dependencies(const pb::TableDefinition& table,
   return {};
 }
 
+std::vector<std::string> remove_unavailable_objects(pb::TableObjects& table,
+                                                    const pb::SqlObjectNames& objects,
+                                                    const std::set<std::string>& table_names) {
+  std::vector<std::string> notices;
+  for (const auto& partition : std::exchange(*table.mutable_partitions(), {})) {
+    const std::string name =
+        (partition.schema_name() == "public" ? "" : partition.schema_name() + '.') +
+        partition.name();
+    if (!table_names.contains(name) && !std::ranges::contains(objects.relation_names(), name)) {
+      *table.add_partitions() = partition;
+      continue;
+    }
+    notices.push_back(
+        fmt::format("the name of partition \"{}\" is taken, so table \"{}\" has its rows in a "
+                    "range without a name",
+                    name, table.table_name()));
+  }
+  for (const auto& key : std::exchange(*table.mutable_foreign_keys(), {})) {
+    if (table_names.contains(key.referenced_table_name())) {
+      *table.add_foreign_keys() = key;
+      continue;
+    }
+    notices.push_back(fmt::format(
+        "foreign key \"{}\" of table \"{}\" is not restored, because table \"{}\" does not exist",
+        key.name(), table.table_name(), key.referenced_table_name()));
+  }
+  return notices;
+}
+
 }  // namespace nyala

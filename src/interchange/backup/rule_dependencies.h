@@ -20,4 +20,10 @@ Result<void> check_rule_dependencies(const pb::TableDefinition& table,
                                      const pb::SqlObjectNames& objects,
                                      const std::set<std::string>& table_names);
 
+/// Removes the partitions whose names are taken, and the foreign keys whose tables are not among
+/// `table_names`. Returns a notice for each.
+std::vector<std::string> remove_unavailable_objects(pb::TableObjects& table,
+                                                    const pb::SqlObjectNames& objects,
+                                                    const std::set<std::string>& table_names);
+
 }  // namespace nyala

@@ -3,10 +3,28 @@
 #include "common/data/schema.h"
 
 namespace nyala {
+namespace {
+
+/// Follows a restore, a rename or a drop. A gateway does that too, but a backup may come first.
+void update_table_objects(const pb::TableChange& change, const std::string& table_name,
+                          pb::SqlObjectNames& objects) {
+  auto& tables = *objects.mutable_table_objects();
+  const auto table = std::ranges::find(tables, table_name, &pb::TableObjects::table_name);
+  if (table == tables.end()) {
+    const pb::SqlRules::Details& details = change.set_sql_rules().details();
+    if (details.has_restored_objects()) *tables.Add() = details.restored_objects();
+    return;
+  }
+  if (change.has_rename_table()) table->set_table_name(change.rename_table());
+  if (change.has_drop_table()) tables.erase(table);
+}
+
+}  // namespace
 
 Result<void> update_sql_dependencies(const pb::TableChange& change,
                                      const pb::TableDefinition& table,
                                      pb::SqlObjectNames& objects) {
+  update_table_objects(change, table.name(), objects);
   using Dependency = pb::SqlObjectNames::Dependency;
   auto& dependencies = *objects.mutable_dependencies();
   if (change.has_rename_table()) {

@@ -240,6 +240,42 @@ def test_dump_has_the_rows_of_a_partition_or_fails(cluster, session, schema_name
     assert "DEFAULT" not in run_program(*command, "--schema-only")
 
 
+@pytest.mark.parametrize("flags", [[], ["--clean"]], ids=["dropped", "clean"])
+def test_restore_of_a_partition_alone_fails(cluster, session, schema_name, tmp_path, flags):
+    execute_statements(session, EVENTS_SQL)
+    dsn, path = cluster.get_dsn(), tmp_path / "dump"
+    run_program("pg_dump", "-Fc", "-f", path, "-n", schema_name, dsn)
+    session.execute("DELETE FROM late" if flags else "DROP TABLE late")
+    command = ["pg_restore", "-d", dsn, path]
+    result = subprocess.run(
+        [*command, "--table=late", *flags], capture_output=True, text=True, check=False
+    )
+    assert result.returncode != 0
+    assert 'the rows of partition "late" only as data of table' in result.stderr
+    run_program(*command, "--clean", "--if-exists", "--table=events", "--table=late")
+    assert try_statement(session, "SELECT count(*) FROM late") == [(2,)]
+    session.execute("DROP VIEW late")
+    run_program(*command, "--table=late")
+    assert try_statement(session, "SELECT count(*) FROM late") == [(2,)]
+
+
+def test_catalogs_show_the_defaults_of_the_table(cluster, session, schema_name):
+    session.execute("""
+        CREATE TABLE t (gap int, id serial, day int, note text DEFAULT 'a', plain int,
+            number int GENERATED ALWAYS AS IDENTITY) PARTITION BY RANGE (day);
+        ALTER TABLE t DROP gap""")
+    session.execute("CREATE TABLE part PARTITION OF t FOR VALUES FROM (0) TO (9)")
+    session.execute("ALTER TABLE t ALTER note SET DEFAULT 'changed'")
+    query = """SELECT column_default FROM information_schema.columns
+        WHERE table_schema = current_schema AND table_name = %s ORDER BY ordinal_position"""
+    defaults = ["nextval('t_id_seq'::regclass)", None, "'changed'::text", None, None]
+    for name in "t", "part":
+        assert [text for (text,) in session.execute(query, [name])] == defaults
+    description = run_program("psql", cluster.get_dsn(), "-c", rf"\d {schema_name}.part")
+    assert "'changed'::text" in description
+    assert "DEFAULT" not in description
+
+
 def test_a_policy_reads_a_partition_of_its_own_table(gateway_pair):
     gateway_pair.owner.execute(f"""
         {EVENTS_SQL}; GRANT SELECT ON events, early, late TO {gateway_pair.name};

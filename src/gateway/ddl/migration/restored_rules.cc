@@ -4,9 +4,11 @@
 
 #include "gateway/ddl/logged_statement.h"
 #include "gateway/ddl/statement/default_sequences.h"
+#include "gateway/ddl/table/partition_definition.h"
 #include "gateway/postgres/sql_execution.h"
 
 extern "C" {
+#include <catalog/namespace.h>
 #include <catalog/pg_constraint.h>
 }
 
@@ -94,9 +96,31 @@ void RestoredRules::create_rules() {
     if (table.rules.is_restored())
       execute_sql(fmt::format(kRevokeDefaultPrivileges, table.relation_id));
   }
+  for (const RestoredTable& table : tables_) create_partitions_and_foreign_keys(table);
   for (const RestoredTable& table : tables_) create_indexes(table);
   tables_.clear();
   new_literals_.clear();
+}
+
+void RestoredRules::create_partitions_and_foreign_keys(const RestoredTable& table) {
+  const pb::TableObjects& objects = table.rules.details().restored_objects();
+  for (const pb::TableObjects::Partition& partition : objects.partitions()) {
+    try_definition(fmt::format("partition \"{}\" was not restored", partition.name()), [&] {
+      execute_sql("CREATE SCHEMA IF NOT EXISTS " + quote_sql_identifier(partition.schema_name()));
+      const RangeVar* name = pg_call([&] {
+        return makeRangeVar(pstrdup(partition.schema_name().c_str()),
+                            pstrdup(partition.name().c_str()), -1);
+      });
+      execute_sql(make_partition_sql(name, table.relation_id, partition.bounds()));
+      execute_sql(fmt::format(kRevokeDefaultPrivileges,
+                              pg_call([&] { return RangeVarGetRelid(name, NoLock, false); })));
+    });
+  }
+  for (const pb::TableObjects::ForeignKey& key : objects.foreign_keys()) {
+    try_table_action(
+        table.relation_id,
+        fmt::format("ADD CONSTRAINT {} {}", quote_sql_identifier(key.name()), key.definition()));
+  }
 }
 
 void RestoredRules::create_indexes(const RestoredTable& table) {

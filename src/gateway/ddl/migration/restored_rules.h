@@ -34,6 +34,7 @@ class RestoredRules {
   void create_constraints_and_defaults(const RestoredTable& table) const;
   /// Creates one index for each indexed column, since the table's definition has no more of them.
   static void create_indexes(const RestoredTable& table);
+  static void create_partitions_and_foreign_keys(const RestoredTable& table);
 
   std::vector<RestoredTable> tables_;
   /// Maps the regclass literal of each sequence in the backup to that in this cluster.

@@ -25,6 +25,7 @@
 #include "gateway/ddl/replay/redundant_entries.h"
 #include "gateway/ddl/statement/sql_objects.h"
 #include "gateway/ddl/statement/sql_rules.h"
+#include "gateway/ddl/table/table_objects.h"
 #include "gateway/monitoring/statement_functions.h"
 #include "gateway/postgres/background_worker.h"
 #include "gateway/postgres/sql_execution.h"
@@ -69,6 +70,8 @@ CREATE FUNCTION nyala.list_range_partitions(regclass) RETURNS TABLE (lower text,
   STRICT LANGUAGE c AS {0}, 'nyala_list_range_partitions';
 CREATE FUNCTION nyala.add_range_options(oid, text[]) RETURNS text[]
   STABLE LANGUAGE c AS {0}, 'nyala_add_range_options';
+CREATE FUNCTION nyala.format_default(pg_node_tree, oid, boolean, smallint) RETURNS text
+  STABLE STRICT PARALLEL SAFE LANGUAGE c AS {0}, 'nyala_format_default';
 CREATE FUNCTION nyala.read_changes(anyelement, since bigint, until bigint, columns text[] = NULL)
   RETURNS TABLE (change text, data anyelement) STABLE LANGUAGE c AS {0}, 'nyala_read_changes';
 CREATE FUNCTION nyala.create_consumer(regclass, name text, retention interval = '1 day')
@@ -221,6 +224,7 @@ bool is_rejection(const Error& error) {
   const auto report_progress = [&] { follower.report_progress(); };
   bool are_sql_rules_reconciled = false;
   bool are_sql_objects_reconciled = false;
+  bool lists_table_objects = false;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
     const uint64_t acknowledged_position = get_shared_state().applied_position;
@@ -232,8 +236,12 @@ bool is_rejection(const Error& error) {
     }
     if (progress && progress->has_changed_definitions) detector.record_change();
     if (progress && progress->has_restored_entries) are_sql_rules_reconciled = false;
-    if (progress && (progress->has_restored_entries || progress->has_native_drop))
+    if (progress && (progress->has_restored_entries || progress->has_native_drop_or_rename))
       are_sql_objects_reconciled = false;
+    if (progress && !lists_table_objects && can_list_table_objects()) {
+      lists_table_objects = true;
+      are_sql_objects_reconciled = false;
+    }
     if (progress && is_ready) refresher.refresh_changed_tables(progress->changed_tables);
     if (progress && progress->is_current) {
       if (detector.is_check_due() &&

@@ -101,9 +101,10 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
       progress.has_restored_entries |= !entry.restored_entries().empty();
       for (const pb::DdlEntry::AppliedChange& applied : entry.changes()) {
         progress.changed_tables.insert({applied.table().table_id()});
-        progress.has_native_drop |=
+        progress.has_native_drop_or_rename |=
             entry.sql_payload().empty() &&
-            (applied.change().has_drop_table() || applied.change().has_drop_column());
+            (applied.change().has_drop_table() || applied.change().has_drop_column() ||
+             applied.change().has_rename_table() || applied.change().has_rename_column());
       }
     }
     if (entry.locked_sequence_id() != 0 && entry.locking_reader_id() != shared_state.reader_id) {

@@ -20,8 +20,8 @@ struct LogProgress {
   bool is_current = false;
   bool has_changed_definitions = false;
   bool has_restored_entries = false;
-  /// A native client has dropped a table or column, and with it any dependent view and sequence.
-  bool has_native_drop = false;
+  /// A native client has dropped or renamed a table or column, which changes dependent objects.
+  bool has_native_drop_or_rename = false;
   /// Those whose definitions the applied entries have changed, dropped ones included.
   std::set<TableId> changed_tables;
 };

@@ -146,6 +146,12 @@ std::string make_table_options(const pb::TableDefinition& table, const Schema& s
         fmt::format("version_column = {}, tombstone_retention = '{} ms'",
                     quote_sql_literal(schema.find_column(schema.version_column)->name),
                     schema.tombstone_retention.count()));
+  } else if (const pb::TableObjects& objects = table.sql_rules().details().restored_objects();
+             schema.find_column(objects.version_column_name()) != nullptr) {
+    options.push_back("version_column = " + quote_sql_literal(objects.version_column_name()));
+    if (objects.tombstone_retention_ms() != 0)
+      options.push_back(
+          fmt::format("tombstone_retention = '{} ms'", objects.tombstone_retention_ms()));
   }
   return options.empty() ? "" : fmt::format(" WITH ({})", fmt::join(options, ", "));
 }

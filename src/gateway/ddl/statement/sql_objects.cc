@@ -11,6 +11,7 @@
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/table/table_dependencies.h"
+#include "gateway/ddl/table/table_objects.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 
@@ -126,6 +127,7 @@ pb::SqlObjectNames read_sql_object_names() {
   copy_sorted(pg_call(list_relation_names), *objects.mutable_relation_names());
   copy_sorted(pg_call(list_function_names), *objects.mutable_function_names());
   add_table_dependencies(objects);
+  if (can_list_table_objects()) add_table_objects(objects);
   copy_sorted(pg_call(list_function_signatures), *objects.mutable_function_signatures());
   if (const List* type_ids = pg_call(list_user_types)) {
     std::set<std::string> signatures;

@@ -265,6 +265,11 @@ std::string make_partition_sql(const RangeVar* name, Oid table_id, const std::st
                      quote_sql_literal(bounds), get_relation_sql(table_id));
 }
 
+std::string read_partition_bounds(Oid partition_id) {
+  DefElem* option = find_bounds_option(list_stored_options(partition_id));
+  return pg_call([&] { return defGetString(option); });
+}
+
 KeyRange read_partition_range(Oid partition_id, const ColumnSchema& range_column) {
   return parse_partition_range(find_bounds_option(list_stored_options(partition_id)), range_column);
 }

@@ -12,6 +12,8 @@ namespace nyala {
 
 /// Returns the CREATE VIEW for a partition of `table_id`. `bounds` is a result of format_ranges.
 std::string make_partition_sql(const RangeVar* name, Oid table_id, const std::string& bounds);
+/// Returns the `bounds` with which the partition was created.
+std::string read_partition_bounds(Oid partition_id);
 KeyRange read_partition_range(Oid partition_id, const ColumnSchema& range_column);
 
 /// Returns InvalidOid unless `name` is that of a partition. It may be null.

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "gateway/catalog/partition_dump.h"
 #include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -11,6 +12,7 @@
 #include "gateway/ddl/statement/statement_policy.h"
 #include "gateway/ddl/table/partition_definition.h"
 #include "gateway/ddl/table/partition_references.h"
+#include "gateway/ddl/table/partition_restore.h"
 #include "gateway/ddl/table/range_partitions.h"
 #include "gateway/ddl/table/table_query.h"
 #include "gateway/postgres/column_types.h"
@@ -296,7 +298,10 @@ void run_partition_statement(const UtilityCall& call, NextStep<UtilityCall> run_
   }
   const bool has_partition =
       has_matching_name(statement, [](Node* name) { return OidIsValid(find_partition(name)); });
-  if (!has_partition && !has_matching_name(statement, is_parent_only)) return run_next(call);
+  if (!has_partition && !has_matching_name(statement, is_parent_only)) {
+    const bool is_restored = call.context == PROCESS_UTILITY_TOPLEVEL && is_restoring_dump();
+    return is_restored ? run_restored_statement(call, run_next) : run_next(call);
+  }
   auto* remainder = static_cast<PlannedStmt*>(copyObjectImpl(call.planned));
   List*& names = *find_table_names(remainder->utilityStmt);
   foreach_ptr(Node, name, names) {
