@@ -19,6 +19,7 @@ class PostgresServer:
         # PostgreSQL requires an unprivileged account.
         user_id = os.geteuid() or pwd.getpwnam("nobody").pw_uid
         os.chown(directory, user_id, -1)
+        self.directory = directory
         self.dsn = f"host={directory} user=postgres"
         self._options = {
             "user": user_id,
@@ -30,9 +31,16 @@ class PostgresServer:
         self._command += [f"--{name}={value}" for name, value in settings.items()]
         flags = ["--no-sync", "--username=postgres", "--wal-segsize=1", "--encoding=UTF8"]
         subprocess.check_output([program_path.with_name("initdb"), *flags], **self._options)
-        # The gateway's copy of PostgreSQL omits the plugin of logical replication.
+        # The gateway's copy of PostgreSQL omits the libraries of replication.
         library_directory = subprocess.check_output(["pg_config", "--pkglibdir"], text=True).strip()
-        shutil.copy(f"{library_directory}/pgoutput.so", directory)
+        for name in "pgoutput.so", "libpqwalreceiver.so", "libpq.so.5":
+            shutil.copy(f"{library_directory}/{name}", directory)
+
+    def become_standby(self, primary: "PostgresServer") -> None:
+        """Replaces the data with a copy of `primary`. Both servers must be stopped."""
+        subprocess.run(["cp", "-a", f"{primary.directory}/.", self.directory], check=True)
+        Path(self.directory, "standby.signal").touch()
+        self._command += [f"--primary_conninfo={primary.dsn}", "--hot_standby_feedback=on"]
 
     def start_server(self) -> None:
         self._process = subprocess.Popen(self._command, **self._options)

@@ -5,8 +5,10 @@
 #include <ranges>
 
 #include "ingest/postgres/change_applier.h"
+#include "ingest/postgres/commit_release.h"
 #include "ingest/postgres/schema_changes.h"
 #include "ingest/postgres/slotless_snapshot.h"
+#include "ingest/postgres/standby_snapshot.h"
 #include "ingest/postgres/table_copy.h"
 #include "ingest/postgres/target_catalog.h"
 #include "ingest/postgres/truncation.h"
@@ -130,6 +132,15 @@ class IngestSession {
     const MonotonicTime start_time = std::chrono::steady_clock::now();
     ASSIGN_OR_RETURN(log_end_, read_log_end(source_));
     ASSIGN_OR_RETURN(visibility_, read_visibility(source_));
+    ddl_transaction_ids_.clear();
+    if (visibility_.may_await_stream) {
+      ASSIGN_OR_RETURN(
+          ddl_transaction_ids_,
+          list_ddl_transactions(source_, {std::from_range, tables_ | std::views::keys}));
+      // A commit that is invisible after that has held all its locks.
+      ASSIGN_OR_RETURN(const TransactionVisibility later_visibility, read_visibility(source_));
+      if (later_visibility.may_await_stream) visibility_ = later_visibility;
+    }
     ASSIGN_OR_RETURN(const SchemaChanges changes, read_schema_changes(source_));
     const Duration duration = std::chrono::steady_clock::now() - start_time;
     min_catalog_duration_ = std::min(min_catalog_duration_, duration);
@@ -139,7 +150,8 @@ class IngestSession {
         std::max(kMinCatalogInterval, kCatalogIntervalFactor * min_catalog_duration_);
     report_lag();
     deferred_error_ = changes.deferred_error;
-    if (deferred_error_ || !changes.stale_tables.empty()) return true;
+    has_stale_tables_ = !changes.stale_tables.empty();
+    if (deferred_error_ || has_stale_tables_) return true;
     // A snapshot would wait for the open transactions, so the stream continues until they end.
     if (!changes.list_copied_tables().empty())
       return tables_.empty() ? true : have_transactions_ended(source_, awaited_transaction_limit_);
@@ -155,8 +167,26 @@ class IngestSession {
   /// they saw. No message announces a rewrite or a renamed enum value.
   bool is_checked(const TransactionBatch& batch) const {
     return std::ranges::all_of(batch.transactions, [&](const SourceTransaction& transaction) {
-      return visibility_.is_visible(transaction.id);
+      return visibility_.is_standby ? transaction.commit.end_lsn <= log_end_
+                                    : visibility_.is_visible(transaction.id);
     });
+  }
+
+  /// True if the transaction may have DDL that no catalog read sees before the stream confirms it.
+  bool has_hidden_ddl(const SourceTransaction& transaction) const {
+    return std::ranges::contains(ddl_transaction_ids_, transaction.id) &&
+           !visibility_.is_visible(transaction.id);
+  }
+
+  /// Requires that no stream is open.
+  Result<void> release_until_visible(const SourceTransaction& transaction) {
+    while (!context_.ingest.is_stop_requested()) {
+      RETURN_IF_ERROR(release_commits(context_.source, transaction.commit.end_lsn));
+      ASSIGN_OR_RETURN(const TransactionVisibility visibility, read_visibility(source_));
+      if (visibility.is_visible(transaction.id)) return {};
+      std::this_thread::sleep_for(kBatchTimeout);
+    }
+    return make_error(ErrorCode::kCancelled, "interrupted by a signal");
   }
 
   /// Repeats check_catalog until it returns true or covers `batch`.
@@ -238,7 +268,7 @@ class IngestSession {
   Result<void> follow_stream(std::optional<Lsn> end_lsn) {
     if (end_lsn == store_.get_position()) return {};
     ASSIGN_OR_RETURN(ChangeApplier applier, create_applier());
-    ASSIGN_OR_RETURN(const auto stream, open_stream(end_lsn, /*merges_transactions=*/false));
+    ASSIGN_OR_RETURN(auto stream, open_stream(end_lsn, /*merges_transactions=*/false));
     if (!end_lsn) {
       context_.ingest.report_notice(
           fmt::format("following {} tables from LSN {} of replication slot {}", tables_.size(),
@@ -254,8 +284,16 @@ class IngestSession {
         if (has_changes) return {};
         if (batch.transactions.empty()) RETURN_IF_ERROR(catalog_.poll_table_names(tables_));
       }
-      if (!batch.transactions.empty())
-        RETURN_IF_ERROR(commit_transactions(applier, batch.transactions));
+      const auto hidden_ddl = std::ranges::find_if(
+          batch.transactions, [&](const auto& entry) { return !end_lsn && has_hidden_ddl(entry); });
+      if (hidden_ddl != batch.transactions.begin())
+        RETURN_IF_ERROR(commit_transactions(applier, {batch.transactions.begin(), hidden_ddl}));
+      if (hidden_ddl != batch.transactions.end()) {
+        stream.reset();
+        RETURN_IF_ERROR(release_until_visible(*hidden_ddl));
+        ASSIGN_OR_RETURN(stream, open_stream(end_lsn, /*merges_transactions=*/false));
+        continue;
+      }
       // The source keeps its log from the position on, even if no published table changes.
       if (batch.end_lsn > store_.get_position() && (checks_catalog || batch.end_lsn == end_lsn))
         RETURN_IF_ERROR(store_.commit_position(batch.end_lsn));
@@ -323,17 +361,15 @@ class IngestSession {
         "taking a snapshot, which waits for the source's open write transactions");
     ASSIGN_OR_RETURN(const auto earlier_tables,
                      read_published_tables(source_, context_.options.publication_name));
-    ASSIGN_OR_RETURN(const bool is_source_standby, is_standby(source_));
-    const bool has_stream = !tables_.empty() && !is_source_standby && !has_other_publication();
-    // The slot must not wait for commits that wait for the stream.
-    Result<std::optional<PreparedCopy>> copy =
-        SourceSnapshot::create_snapshot(context_.source, get_prefix() + "snapshot",
-                                        context_.options.copy_connection_count,
-                                        has_stream && visibility_.may_await_stream)
-            .and_then([&](SourceSnapshot&& snapshot) {
-              return prepare_copy(std::move(snapshot), earlier_tables);
-            });
-    if (!copy && copy.error().code == ErrorCode::kUnavailable && has_stream) {
+    Result<std::optional<PreparedCopy>> copy;
+    if (has_stream() && visibility_.is_standby) copy = prepare_standby_reload();
+    if (copy && !*copy) {
+      copy = create_slot_snapshot().and_then([&](SourceSnapshot&& snapshot) {
+        return prepare_copy(std::move(snapshot), earlier_tables);
+      });
+    }
+    if (!copy && copy.error().code == ErrorCode::kUnavailable && has_stream() &&
+        !visibility_.is_standby) {
       context_.ingest.report_notice("taking a snapshot without a slot: " + copy.error().message);
       copy = prepare_slotless_copy();
     }
@@ -352,6 +388,40 @@ class IngestSession {
     }
     RETURN_IF_ERROR(copy_additions(snapshot, changes, state));
     return commit_copy(snapshot, state);
+  }
+
+  bool has_stream() const { return !tables_.empty() && !has_other_publication(); }
+
+  /// The slot must not wait for commits that wait for the stream.
+  Result<SourceSnapshot> create_slot_snapshot() {
+    std::jthread releaser;
+    if (visibility_.may_await_stream && !has_stream())
+      releaser = start_releasing_commits(context_.source);
+    return SourceSnapshot::create_snapshot(context_.source, get_prefix() + "snapshot",
+                                           context_.options.copy_connection_count,
+                                           visibility_.may_await_stream && has_stream());
+  }
+
+  /// True if the table's messages may depend on DDL that does not wait for its writers.
+  bool is_republished(const SourceTable& table) const {
+    const auto known = store_.get_state().tables.find(table.oid);
+    return known == store_.get_state().tables.end() ||
+           !is_published_identically({&known->second.source, 1}, table);
+  }
+
+  /// Returns nothing if the copy needs a slot. A standby does not show the writers of a table.
+  Result<std::optional<PreparedCopy>> prepare_standby_reload() {
+    ASSIGN_OR_RETURN(SchemaChanges changes, read_schema_changes(source_));
+    changes.new_tables.clear();
+    const std::vector<SourceTable> tables = changes.list_copied_tables();
+    if (changes.stale_tables.empty() ||
+        std::ranges::any_of(tables, std::bind_front(&IngestSession::is_republished, this))) {
+      return std::nullopt;
+    }
+    ASSIGN_OR_RETURN(std::optional<SourceSnapshot> snapshot,
+                     take_standby_snapshot(context_.source, source_, tables));
+    if (!snapshot) return std::nullopt;
+    return prepare_copy(*std::move(snapshot), tables);
   }
 
   /// Returns nothing if a later session must copy the tables.
@@ -385,11 +455,7 @@ class IngestSession {
         .has_lock_timeout = !is_reload || visibility_.may_await_stream};
     const std::vector<SourceTable> tables = options.tables;
     for (const SourceTable& table : tables) {
-      const auto known = store_.get_state().tables.find(table.oid);
-      if (known == store_.get_state().tables.end() ||
-          !is_published_identically({&known->second.source, 1}, table)) {
-        options.republished_oids.insert(table.oid);
-      }
+      if (is_republished(table)) options.republished_oids.insert(table.oid);
     }
     SlotlessSnapshotSource snapshots(context_.source, source_, std::move(options));
     while (true) {
@@ -401,7 +467,10 @@ class IngestSession {
       if (snapshot) return prepare_copy(*std::move(snapshot), tables);
       ASSIGN_OR_RETURN(const bool has_changes, check_catalog());
       if (!has_changes || deferred_error_ || !visibility_.may_await_stream) return std::nullopt;
-      if (snapshots.may_block_commits()) RETURN_IF_ERROR(follow_stream(log_end_));
+      if (!snapshots.may_block_commits()) continue;
+      const bool may_precede_reload = has_stale_tables_ || !ddl_transaction_ids_.empty();
+      RETURN_IF_ERROR(may_precede_reload ? release_commits(context_.source, log_end_)
+                                         : follow_stream(log_end_));
     }
   }
 
@@ -538,7 +607,9 @@ class IngestSession {
   std::map<uint32_t, TableHandle> tables_;
   /// See ChangeApplier.
   std::set<uint32_t> ambiguous_oids_;
-  /// These three are of the last check_catalog.
+  /// These five are of the last check_catalog. The first is empty unless commits await the stream.
+  std::vector<uint32_t> ddl_transaction_ids_;
+  bool has_stale_tables_ = false;
   TransactionVisibility visibility_;
   Lsn log_end_;
   std::optional<Error> deferred_error_;

@@ -127,10 +127,13 @@ Result<void> PostgresConnection::wait_for_input() {
   return {};
 }
 
-Result<TextRows> PostgresConnection::read_results() {
+Result<TextRows> PostgresConnection::read_results(const std::function<Result<void>()>& on_wait) {
   Result<TextRows> rows;
   while (true) {
-    while (PQisBusy(connection_.get()) != 0) RETURN_IF_ERROR(wait_for_input());
+    while (PQisBusy(connection_.get()) != 0) {
+      RETURN_IF_ERROR(wait_for_input());
+      if (on_wait) RETURN_IF_ERROR(on_wait());
+    }
     const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQgetResult(connection_.get()),
                                                                PQclear);
     if (result == nullptr) return rows;
@@ -149,9 +152,10 @@ Result<TextRows> PostgresConnection::read_results() {
   }
 }
 
-Result<TextRows> PostgresConnection::execute_sql(const std::string& sql) {
+Result<TextRows> PostgresConnection::execute_sql(const std::string& sql,
+                                                 const std::function<Result<void>()>& on_wait) {
   if (PQsendQuery(connection_.get(), sql.c_str()) == 0) return make_connection_error();
-  return read_results();
+  return read_results(on_wait);
 }
 
 Result<std::vector<std::string>> PostgresConnection::fetch_row(const std::string& sql) {

@@ -37,7 +37,9 @@ class PostgresConnection {
                                                     Mode mode = Mode::kSql);
 
   /// Returns the rows of the last statement of `sql`, or no rows once it has started a COPY.
-  Result<TextRows> execute_sql(const std::string& sql);
+  /// `on_wait` runs about every 100 ms until then. After its error, the connection is unusable.
+  Result<TextRows> execute_sql(const std::string& sql,
+                               const std::function<Result<void>()>& on_wait = {});
   /// Requires that `sql` returns one row.
   Result<std::vector<std::string>> fetch_row(const std::string& sql);
 
@@ -51,7 +53,7 @@ class PostgresConnection {
 
   Result<void> wait_for_input();
   std::unexpected<Error> make_connection_error(ErrorCode code = ErrorCode::kUnavailable) const;
-  Result<TextRows> read_results();
+  Result<TextRows> read_results(const std::function<Result<void>()>& on_wait = {});
 
   PostgresEndpoint endpoint_;
   std::unique_ptr<pg_conn, void (*)(pg_conn*)> connection_;

@@ -5,6 +5,26 @@
 #include <algorithm>
 
 namespace nyala {
+namespace {
+
+/// Returns the IDs of the transactions that hold a lock in this database. `condition` selects the
+/// locks from `entry`, which is pg_locks.
+Result<std::vector<uint32_t>> list_lock_holders(PostgresConnection& connection,
+                                                std::string_view condition) {
+  constexpr std::string_view kQuery = R"sql(
+    WITH entry AS MATERIALIZED (TABLE pg_locks)
+    SELECT DISTINCT own.transactionid::text FROM entry own JOIN entry USING (virtualtransaction)
+    WHERE own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock' AND entry.granted
+      AND entry.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+      AND ({}))sql";
+  ASSIGN_OR_RETURN(const TextRows rows, connection.execute_sql(fmt::format(kQuery, condition)));
+  std::vector<uint32_t> ids;
+  ids.reserve(rows.size());
+  for (const auto& row : rows) ids.push_back(static_cast<uint32_t>(std::stoull(row[0])));
+  return ids;
+}
+
+}  // namespace
 
 bool TransactionVisibility::is_visible(uint32_t transaction_id) const {
   return static_cast<int32_t>(transaction_id - id_limit) < 0 &&
@@ -15,10 +35,12 @@ Result<TransactionVisibility> read_visibility(PostgresConnection& connection) {
   ASSIGN_OR_RETURN(const TextRows rows, connection.execute_sql(R"sql(
     SELECT pg_snapshot_xmax(snapshot), running_id,
       regexp_split_to_array(lower(current_setting('synchronous_standby_names')), '[\s,()"]+') &&
-        ('*'::text || string_to_array(lower(current_setting('application_name')), ' '))
+        ('*'::text || string_to_array(lower(current_setting('application_name')), ' ')),
+      pg_is_in_recovery()
     FROM pg_current_snapshot() snapshot LEFT JOIN pg_snapshot_xip(snapshot) running_id ON true)sql"));
   TransactionVisibility visibility{.id_limit = static_cast<uint32_t>(std::stoull(rows.at(0)[0])),
-                                   .may_await_stream = rows[0][2] == "t"};
+                                   .may_await_stream = rows[0][2] == "t" && rows[0][3] != "t",
+                                   .is_standby = rows[0][3] == "t"};
   for (const auto& row : rows) {
     if (!row[1].empty())
       visibility.running_ids.push_back(static_cast<uint32_t>(std::stoull(row[1])));
@@ -54,28 +76,24 @@ Result<Lsn> flush_log(PostgresConnection& connection) {
   return parse_lsn(row[0]);
 }
 
-Result<bool> is_standby(PostgresConnection& connection) {
-  ASSIGN_OR_RETURN(const auto row, connection.fetch_row("SELECT pg_is_in_recovery()"));
-  return row[0] == "t";
+Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connection,
+                                                    const std::set<uint32_t>& table_oids) {
+  constexpr std::string_view kCondition = R"sql(
+    entry.relation = ANY ('{{{}}}')
+      AND entry.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
+    OR entry.classid = 'pg_type'::regclass AND entry.mode <> 'AccessShareLock'
+    OR entry.classid = 'pg_publication'::regclass)sql";
+  return list_lock_holders(connection, fmt::format(kCondition, fmt::join(table_oids, ",")));
 }
 
 Result<std::vector<uint32_t>> list_writers(PostgresConnection& connection,
                                            const std::set<uint32_t>& table_oids,
                                            bool includes_waiters) {
-  constexpr std::string_view kQuery = R"sql(
-    WITH entry AS MATERIALIZED (TABLE pg_locks)
-    SELECT DISTINCT own.transactionid::text FROM entry own JOIN entry USING (virtualtransaction)
-    WHERE own.locktype = 'transactionid' AND own.mode = 'ExclusiveLock' AND entry.granted
-      AND entry.mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
-      AND entry.relation = ANY ('{{{}}}')
-      AND entry.database = (SELECT oid FROM pg_database WHERE datname = current_database())
+  constexpr std::string_view kCondition = R"sql(
+    entry.mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND entry.relation = ANY ('{{{}}}')
       AND ({} OR virtualtransaction NOT IN (SELECT virtualtransaction FROM entry WHERE NOT granted)))sql";
-  ASSIGN_OR_RETURN(const TextRows rows, connection.execute_sql(fmt::format(
-                                            kQuery, fmt::join(table_oids, ","), includes_waiters)));
-  std::vector<uint32_t> ids;
-  ids.reserve(rows.size());
-  for (const auto& row : rows) ids.push_back(static_cast<uint32_t>(std::stoull(row[0])));
-  return ids;
+  return list_lock_holders(connection,
+                           fmt::format(kCondition, fmt::join(table_oids, ","), includes_waiters));
 }
 
 Result<bool> have_transactions_ended(PostgresConnection& connection,

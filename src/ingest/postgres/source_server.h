@@ -16,6 +16,8 @@ struct TransactionVisibility {
   /// synchronous_standby_names matches the stream, so a commit may become visible only after the
   /// stream has confirmed it.
   bool may_await_stream = false;
+  /// A standby omits running_ids. There, a commit is visible once it has been replayed.
+  bool is_standby = false;
 
   bool is_visible(uint32_t transaction_id) const;
 };
@@ -28,7 +30,10 @@ Result<Lsn> read_log_end(PostgresConnection& connection);
 /// Returns a position after every commit that is visible, which the stream will reach soon.
 /// Requires a source that is not a standby.
 Result<Lsn> flush_log(PostgresConnection& connection);
-Result<bool> is_standby(PostgresConnection& connection);
+/// Returns the IDs of the running transactions whose locks show DDL on one of the tables, a type or
+/// a publication.
+Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connection,
+                                                    const std::set<uint32_t>& table_oids);
 /// Returns the IDs of the running transactions that may have changed one of the tables. One that
 /// waits for a lock has not committed, and counts only with `includes_waiters`.
 Result<std::vector<uint32_t>> list_writers(PostgresConnection& connection,

@@ -31,10 +31,9 @@ Result<SourceSnapshot> SourceSnapshot::create_snapshot(const PostgresEndpoint& s
   return snapshot;
 }
 
-Result<SourceSnapshot> SourceSnapshot::create_locked_snapshot(const PostgresEndpoint& source,
-                                                              std::span<const SourceTable> tables,
-                                                              size_t connection_count,
-                                                              bool has_lock_timeout) {
+Result<SourceSnapshot> SourceSnapshot::create_locked_snapshot(
+    const PostgresEndpoint& source, std::span<const SourceTable> tables, size_t connection_count,
+    bool has_lock_timeout, const std::function<Result<void>()>& on_locked) {
   ASSIGN_OR_RETURN(PostgresConnection connection, PostgresConnection::open_connection(source));
   // Any query would fix the transaction's snapshot before the locks.
   std::string sql =
@@ -46,14 +45,16 @@ Result<SourceSnapshot> SourceSnapshot::create_locked_snapshot(const PostgresEndp
     if (row[0] == "t")
       sql += fmt::format("LOCK ONLY {} IN ACCESS SHARE MODE;", table.get_sql_name());
   }
-  const auto row = connection.fetch_row(sql + "SELECT pg_export_snapshot()");
+  const Result<TextRows> locked = connection.execute_sql(sql);
   // The next catalog read reports a table that was dropped or renamed meanwhile.
-  if (!row && row.error().code == ErrorCode::kInvalidArgument)
-    return make_error(ErrorCode::kUnavailable, "{}", row.error().message);
-  RETURN_IF_ERROR(row);
+  if (!locked && locked.error().code == ErrorCode::kInvalidArgument)
+    return make_error(ErrorCode::kUnavailable, "{}", locked.error().message);
+  RETURN_IF_ERROR(locked);
+  if (on_locked) RETURN_IF_ERROR(on_locked());
+  ASSIGN_OR_RETURN(const auto row, connection.fetch_row("SELECT pg_export_snapshot()"));
   SourceSnapshot snapshot;
   snapshot.connections_.push_back(std::move(connection));
-  RETURN_IF_ERROR(snapshot.add_connections(source, row->at(0), connection_count));
+  RETURN_IF_ERROR(snapshot.add_connections(source, row.at(0), connection_count));
   return snapshot;
 }
 

@@ -17,11 +17,10 @@ class SourceSnapshot {
                                                 const std::string& slot_name,
                                                 size_t connection_count, bool has_lock_timeout);
   /// Blocks DDL on `tables` first, unless the role can read only some of their columns. The result
-  /// has no slot, and needs set_position.
-  static Result<SourceSnapshot> create_locked_snapshot(const PostgresEndpoint& source,
-                                                       std::span<const SourceTable> tables,
-                                                       size_t connection_count,
-                                                       bool has_lock_timeout);
+  /// has no slot, and needs set_position. `on_locked` runs between the locks and the snapshot.
+  static Result<SourceSnapshot> create_locked_snapshot(
+      const PostgresEndpoint& source, std::span<const SourceTable> tables, size_t connection_count,
+      bool has_lock_timeout, const std::function<Result<void>()>& on_locked = {});
 
   /// The locked tables have exactly the transactions that committed before this position.
   Lsn get_position() const { return position_; }

@@ -32,18 +32,24 @@ Result<void> read_rows(PostgresConnection& connection, TargetTable& target, Oper
   std::string names;
   for (const SourceColumn& column : table.columns)
     names += (names.empty() ? "" : ", ") + quote_identifier(column.name);
-  RETURN_IF_ERROR(connection.execute_sql(fmt::format(
-      "COPY (SELECT {} FROM ONLY {} WHERE {}) TO STDOUT", names, table.get_sql_name(), condition)));
   ChangeBuffer changes;
   Tuple tuple;
   MonotonicTime batch_time = std::chrono::steady_clock::now();
-  while (true) {
+  const auto consume_if_due = [&] -> Result<void> {
     const MonotonicTime now = std::chrono::steady_clock::now();
-    if (changes.get_size_bytes() >= kBatchBytes || now - batch_time >= kMaxBatchInterval) {
-      RETURN_IF_ERROR(consume(changes));
-      changes.clear_rows();
-      batch_time = now;
-    }
+    if (changes.get_size_bytes() < kBatchBytes && now - batch_time < kMaxBatchInterval) return {};
+    RETURN_IF_ERROR(consume(changes));
+    changes.clear_rows();
+    batch_time = now;
+    return {};
+  };
+  // The source reports the start of a COPY only with its first 8 KiB of rows.
+  RETURN_IF_ERROR(
+      connection.execute_sql(fmt::format("COPY (SELECT {} FROM ONLY {} WHERE {}) TO STDOUT", names,
+                                         table.get_sql_name(), condition),
+                             consume_if_due));
+  while (true) {
+    RETURN_IF_ERROR(consume_if_due());
     ASSIGN_OR_RETURN(const auto line, connection.read_copy_message());
     if (!line) return consume(changes);
     if (line->empty()) continue;

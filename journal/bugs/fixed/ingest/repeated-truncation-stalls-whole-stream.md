@@ -19,6 +19,6 @@ New tables and columns are copied from the same snapshot after a reload, because
 | Locking before the slot is created | The waiting `TRUNCATE` has a transaction ID, and the slot waits for it |
 | Letting a streamed truncation explain the new file | `SET UNLOGGED` and `SET LOGGED` can follow in the same transaction |
 
-**Cost.** Each truncation still reloads its table. An attempt takes a transaction ID on the source. A standby as the source, or a role that can read only some columns, can still stall.
+**Cost.** Each truncation still reloads its table. An attempt takes a transaction ID on the source. A role that can read only some columns can still stall. [A standby](standby-source-stalls-and-misses-ddl.md) needs another method.
 
 **Test.** `test_stream_advances_during_repeated_truncations` in `tests/process/ingest/postgres/test_stalled_streams.py`.

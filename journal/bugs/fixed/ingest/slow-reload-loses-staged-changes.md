@@ -6,8 +6,8 @@
 
 **Cause.** Only the staging of further chunks renewed the earlier ones.
 
-**Fix.** The copy passes on a batch at least every 10 s, and the sink stages and renews once a minute.
+**Fix.** The copy passes on a batch at least every 10 s, and the sink stages and renews once a minute. The first version missed the wait for the start of the `COPY`, which the source reports only with its first 8 KiB of rows.
 
 **Cost.** None.
 
-**Test.** None in the repository, because the timeout is a constant of 5 minutes. With the backend of the `COPY` paused for 330 s, 0.5.0 repeated the reload, and the fix did not.
+**Test.** `test_reload_outlasts_the_staging_timeout` in `tests/process/ingest/postgres/test_stalled_streams.py`. It pauses the source's backend for 330 s, because the timeout is a constant.

@@ -10,6 +10,6 @@
 
 Confirming the commits on another connection would claim that Nyala has them. A first version required every running writer to be visible or in the stream, and never passed one that waited for a row of a waiting commit.
 
-**Cost.** The source's commits wait during the copy. In the last case, transactions apply before the reload. A first copy has no stream, and still waits for such commits.
+**Cost.** The source's commits wait during the copy. The last case applied transactions before the reload, and a first copy still waited, until [a later fix](synchronous-standby-applies-changes-before-reload.md).
 
 **Test.** `test_copy_completes_as_the_only_synchronous_standby` in `tests/process/ingest/postgres/test_stalled_streams.py`.

@@ -12,8 +12,8 @@ from ingest_process import IngestProcess
 class Replication:
     """The database, the schema and the publication of that schema all have the name `name`."""
 
-    def __init__(self, cluster, source_server, exit_stack):
-        self.name = f"source_{uuid.uuid4().hex[:12]}"
+    def __init__(self, cluster, source_server, exit_stack, name=None):
+        self.name = name or f"source_{uuid.uuid4().hex[:12]}"
         self.cluster = cluster
         self.source_dsn = f"{source_server.dsn} dbname={self.name}"
         self._target_dsn = cluster.get_dsn()
@@ -23,6 +23,12 @@ class Replication:
         options = f"-c search_path={self.name} -c TimeZone=UTC -c DateStyle=ISO"
         options += " -c IntervalStyle=postgres -c extra_float_digits=1 -c bytea_output=hex"
         return psycopg.connect(dsn, autocommit=True, options=options)
+
+    @contextmanager
+    def open_on_standby(self, standby_server):
+        """Yields the same stream with a standby of its source as the source."""
+        with ExitStack() as exit_stack:
+            yield Replication(self.cluster, standby_server, exit_stack, self.name)
 
     def connect_to_source(self):
         return self._open_connection(self.source_dsn)

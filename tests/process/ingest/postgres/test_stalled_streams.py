@@ -1,8 +1,10 @@
 """A copy or reload completes, although the source's commits wait for it or keep invalidating it."""
 
 import itertools
+import os
 import signal
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
@@ -17,6 +19,8 @@ DEFINITIONS = """
     INSERT INTO totals VALUES (0)"""
 # Each state of the source has one row in `totals`, with the row count of `events`.
 IMBALANCE_QUERY = "SELECT event_count - (SELECT count(*) FROM events) FROM totals"
+# A tablet discards staged changes that are not renewed for this long.
+STAGING_TIMEOUT_SECONDS = 300
 
 
 @pytest.fixture
@@ -159,6 +163,34 @@ def test_stream_continues_without_the_masters(create_cluster, private_server):
         replication.run_on_source("INSERT INTO t VALUES (2)")
         process.wait_until(lambda: replication.run_on_target("SELECT count(*) FROM t") == [(2,)])
         cluster.start_nodes("master-0")
+
+
+@pytest.mark.timeout(600 + STAGING_TIMEOUT_SECONDS)
+def test_reload_outlasts_the_staging_timeout(create_cluster, private_server):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="1GiB")
+    with open_replication(cluster, private_server) as replication:
+        replication.run_on_source("""
+            CREATE TABLE t (id text PRIMARY KEY, amount int);
+            INSERT INTO t SELECT repeat(md5(id::text), 20), 1 FROM generate_series(1, 80000) id""")
+        process = replication.start_ingest("--copy-connections=1")
+        process.wait_for_output("following")
+        # The reload locks its table on the source, and then waits for the masters.
+        cluster.pause_nodes("master-0")
+        replication.run_on_source("ALTER TABLE t ALTER amount TYPE int USING amount * 100")
+        query = """SELECT pid FROM pg_stat_activity
+            WHERE state = 'idle in transaction' AND query LIKE '%pg_publication_tables%'"""
+        process.wait_until(lambda: replication.run_on_source(query))
+        ((backend_pid,),) = replication.run_on_source(query)
+        os.kill(backend_pid, signal.SIGSTOP)
+        try:
+            cluster.resume_nodes("master-0")
+            process.wait_for_output("reloading")
+            time.sleep(STAGING_TIMEOUT_SECONDS + 30)
+        finally:
+            os.kill(backend_pid, signal.SIGCONT)
+        query = "SELECT count(*) FROM t WHERE amount = 100"
+        process.wait_until(lambda: replication.run_on_target(query) == [(80000,)])
+        assert process.read_output().count("reloading") == 1
 
 
 def test_copy_restarts_if_its_snapshot_ends_before_the_import(cluster, private_server):
