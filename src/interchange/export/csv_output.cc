@@ -101,6 +101,7 @@ CsvFormat::CsvFormat(const Schema& schema, const SqlRules& rules, char delimiter
     : delimiter_(delimiter) {
   for (const ColumnSchema& column : schema.columns) {
     names_.push_back(column.name);
+    plain_name_count_ += !needs_quotes(column.name);
     normalized_names_.push_back(normalize_name(column.name));
     const std::optional<SqlType> type = find_text_stored_type(rules, column);
     is_numeric_text_.push_back(type && type->name == "numeric" && !type->is_array);
@@ -117,20 +118,29 @@ std::string CsvFormat::format_header() const {
   return output;
 }
 
-std::optional<size_t> CsvFormat::find_unquoted_column(const ColumnBatch& batch, size_t row) const {
-  std::optional<size_t> last_index;
-  size_t plain_name_count = 0;
+bool CsvFormat::has_header_text(const ColumnBatch& batch, size_t row) const {
   for (size_t index = 0; index < names_.size(); ++index) {
     const Column& column = batch.columns[index];
     if (!is_text_column(column) || column.is_null(row) ||
         normalize_name(column.get_bytes(row)) != normalized_names_[index]) {
-      return std::nullopt;
+      return false;
     }
-    if (needs_quotes(names_[index])) continue;
-    ++plain_name_count;
-    if (!column.get_bytes(row).empty() && !needs_quotes(column.get_bytes(row))) last_index = index;
   }
-  return plain_name_count > 1 ? last_index : std::nullopt;
+  return true;
+}
+
+bool CsvFormat::must_be_last(const ColumnBatch& batch, size_t row) const {
+  return plain_name_count_ == 1 && has_header_text(batch, row);
+}
+
+std::optional<size_t> CsvFormat::find_unquoted_column(const ColumnBatch& batch, size_t row) const {
+  if (plain_name_count_ < 2 || !has_header_text(batch, row)) return std::nullopt;
+  std::optional<size_t> last_index;
+  for (size_t index = 0; index < names_.size(); ++index) {
+    const std::string_view text = batch.columns[index].get_bytes(row);
+    if (!needs_quotes(names_[index]) && !text.empty() && !needs_quotes(text)) last_index = index;
+  }
+  return last_index;
 }
 
 std::string CsvFormat::format_rows(const ColumnBatch& batch) const {

@@ -22,13 +22,18 @@ class CsvFormat {
   /// text, the last value that needs no quotes has none if an earlier one has them, which
   /// distinguishes it from the header of a concatenated file.
   std::string format_rows(const ColumnBatch& batch) const;
+  /// True if only its position at the end of a file distinguishes `row` from a repeated header.
+  bool must_be_last(const ColumnBatch& batch, size_t row) const;
 
  private:
+  bool has_header_text(const ColumnBatch& batch, size_t row) const;
   /// Returns the column whose text has no quotes in `row`, if any.
   std::optional<size_t> find_unquoted_column(const ColumnBatch& batch, size_t row) const;
 
   std::vector<std::string> names_;
   std::vector<std::string> normalized_names_;
+  /// The number of names that need no quotes.
+  size_t plain_name_count_ = 0;
   /// For each column, whether it is a numeric that is stored as text.
   std::vector<bool> is_numeric_text_;
   char delimiter_ = ',';

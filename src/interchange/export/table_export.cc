@@ -105,6 +105,7 @@ class CsvWriter final : public BatchWriter {
   }
 
   Result<void> write_batch(ColumnBatch batch) override {
+    withhold_header_rows(batch);
     if (batch.columns.size() == 1 && last_line_.empty()) withhold_value(batch);
     return formatters_.start_task([this, batch = std::move(batch)] -> Result<std::string> {
       return format_->format_rows(batch);
@@ -113,10 +114,27 @@ class CsvWriter final : public BatchWriter {
 
   Result<void> finish_file() override {
     RETURN_IF_ERROR(formatters_.finish_tasks());
-    return write_text(last_line_);
+    RETURN_IF_ERROR(write_text(last_line_));
+    for (const auto& [line, count] : header_row_counts_) {
+      for (uint64_t index = 0; index < count; ++index) RETURN_IF_ERROR(write_text(line));
+    }
+    return {};
   }
 
  private:
+  /// Moves the rows for which CsvFormat::must_be_last holds to header_row_counts_.
+  void withhold_header_rows(ColumnBatch& batch) {
+    std::vector<uint32_t> kept_rows;
+    for (uint32_t row = 0; row < batch.row_count; ++row) {
+      if (format_->must_be_last(batch, row)) {
+        ++header_row_counts_[format_->format_rows(select_rows(batch, std::span(&row, 1)))];
+      } else {
+        kept_rows.push_back(row);
+      }
+    }
+    if (kept_rows.size() < batch.row_count) batch = select_rows(batch, kept_rows);
+  }
+
   /// Moves a value to last_line_. An empty line at the end need not mean a NULL.
   void withhold_value(ColumnBatch& batch) {
     std::vector<uint32_t> rows(
@@ -137,6 +155,8 @@ class CsvWriter final : public BatchWriter {
 
   std::shared_ptr<arrow::io::OutputStream> output_;
   std::string last_line_;
+  /// By their text.
+  std::map<std::string, uint64_t> header_row_counts_;
   /// Outlives this object.
   const CsvFormat* format_ = nullptr;
   OrderedTasks<std::string> formatters_{std::bind_front(&CsvWriter::write_text, this)};

@@ -110,6 +110,8 @@ class CsvChunkDecoder {
       const bool is_skipped =
           is_empty && (fields.size() != builders_.size() || header_.is_empty_row_null == false);
       if (status && !is_skipped) {
+        is_in_header_trailer_ =
+            is_in_header_trailer_ || (chunk.is_last && starts_header_trailer(fields, text));
         status = is_empty ? append_empty_row(fields, chunk.is_last && text.empty())
                           : append_row(row, fields);
         batch.null_row_count += is_empty;
@@ -127,11 +129,24 @@ class CsvChunkDecoder {
   }
 
  private:
+  /// True if `fields` and each row of `rest` have the header's text.
+  bool starts_header_trailer(std::span<const CsvField> fields, std::string_view rest) const {
+    if (options_.is_repeated_header_data.value_or(false) ||
+        std::ranges::count(header_.is_name_quoted, false) != 1 || !has_header_text(fields, header_))
+      return false;
+    for (std::vector<CsvField> later_fields; !rest.empty();) {
+      if (!consume_csv_row(rest, header_.delimiter, later_fields, header_.has_quoting) ||
+          !has_header_text(later_fields, header_))
+        return false;
+    }
+    return true;
+  }
+
   bool is_repeated_header(std::span<const CsvField> fields) const {
     if (!has_header_text(fields, header_)) return false;
-    // See CsvFormat::format_rows for the form in which an export has such a row.
-    const bool has_export_form = std::ranges::count(header_.is_name_quoted, false) < 2 ||
-                                 !std::ranges::all_of(fields, &CsvField::is_quoted);
+    // See CsvFormat for the form in which an export has such a row.
+    const bool has_export_form =
+        is_in_header_trailer_ || !std::ranges::all_of(fields, &CsvField::is_quoted);
     for (size_t index = 0; has_export_form && index < fields.size(); ++index) {
       if (fields[index].is_quoted && !header_.has_unquoted_value[index] &&
           !header_.is_name_quoted[index]) {
@@ -216,7 +231,8 @@ class CsvChunkDecoder {
 
   const CsvLayout& header_;
   const CsvOptions& options_;
-  std::vector<CsvField> header_fields_;
+  /// The current row and all later ones of the file have the header's text.
+  bool is_in_header_trailer_ = false;
   std::vector<arrow::StringBuilder> builders_;
   std::string buffer_;
 };

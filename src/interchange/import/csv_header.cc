@@ -25,10 +25,17 @@ struct Candidate : CsvHeader {
       return std::ranges::contains(normalized_names, normalize_name(name));
     });
   }
+  bool is_typed(size_t index) const {
+    return resembles_typed_value(absl::StripAsciiWhitespace(names[index]));
+  }
   bool has_typed_value() const {
-    return std::ranges::any_of(names, resembles_typed_value, [](const std::string& name) {
-      return absl::StripAsciiWhitespace(name);
-    });
+    return std::ranges::any_of(std::views::iota(size_t{0}, names.size()),
+                               std::bind_front(&Candidate::is_typed, this));
+  }
+  int64_t get_next_line_number() const {
+    int64_t next_line_number = line_number + 1;
+    for (const std::string& name : names) next_line_number += count_line_breaks(name);
+    return next_line_number;
   }
 };
 using Candidates = std::vector<Candidate>;
@@ -124,8 +131,50 @@ bool is_rectangular(std::span<const Candidate> rows) {
       rows, [&](const Candidate& row) { return row.names.size() == rows.front().names.size(); });
 }
 
+/// True if a column has a name in `rows.front()`, and below it typed values and otherwise NULLs.
+bool names_typed_column(std::span<const Candidate> rows, const CsvOptions& options) {
+  constexpr std::array<std::string_view, 8> kMissingValues = {"",     "na",   "n/a",     "nan",
+                                                              "null", "none", "missing", "unknown"};
+  const auto is_missing = [&](const Candidate& row, size_t index) {
+    return std::ranges::contains(kMissingValues, row.normalized_names[index]) ||
+           std::ranges::contains(options.null_values, row.names[index]);
+  };
+  for (size_t index = 0; index < rows.front().names.size(); ++index) {
+    auto values = rows.subspan(1) | std::views::filter([&](const Candidate& row) {
+                    return row.is_typed(index) || !is_missing(row, index);
+                  });
+    if (!is_missing(rows.front(), index) && std::ranges::distance(values) > 1 &&
+        std::ranges::all_of(values, [&](const Candidate& row) { return row.is_typed(index); }))
+      return true;
+  }
+  return false;
+}
+
+/// Returns a later row that looks like the header below a title of several cells, or nullptr.
+const Candidate* find_header_below_title(std::span<const Candidate> rows,
+                                         const CsvOptions& options) {
+  constexpr size_t kMaxTitleRowCount = 3;
+  for (size_t index = 1; index <= kMaxTitleRowCount && index + 1 < rows.size(); ++index) {
+    const Candidate& row = rows[index];
+    // An export quotes its text, and not its names.
+    const bool is_exported_row = std::ranges::contains(row.is_name_quoted, true) &&
+                                 std::ranges::contains(rows.front().is_name_quoted, false);
+    if (row.has_typed_value() || is_exported_row) return nullptr;
+    if (row.names.size() < 2 || row.count_names() < row.names.size() ||
+        !is_rectangular(rows.subspan(index))) {
+      continue;
+    }
+    const bool follows_empty_line = index == 1 &&
+                                    row.line_number > rows.front().get_next_line_number() &&
+                                    rows[2].line_number == row.get_next_line_number();
+    if (follows_empty_line || names_typed_column(rows.subspan(index), options)) return &row;
+  }
+  return nullptr;
+}
+
 /// Without known names, the header is the first row, unless that has the form of a title.
-Result<const Candidate*> infer_header(std::span<const Candidates> readings) {
+Result<const Candidate*> infer_header(std::span<const Candidates> readings,
+                                      const CsvOptions& options) {
   const Candidate* first = find_first_candidate(readings, [](const Candidate&) { return true; });
   if (first == nullptr) return first;
   const bool is_first_consistent = std::ranges::any_of(readings, [&](const Candidates& rows) {
@@ -158,6 +207,10 @@ Result<const Candidate*> infer_header(std::span<const Candidates> readings) {
     if (rows.data() == first && first->has_typed_value() && has_typed_rows && !is_exported_row)
       return reject_ambiguous_header(*first, *header);
   }
+  const Candidates& rows =
+      *std::ranges::find(readings, first, [](const Candidates& reading) { return reading.data(); });
+  const Candidate* later = find_header_below_title(rows, options);
+  if (later != nullptr) return reject_ambiguous_header(*first, *later);
   return first;
 }
 
@@ -191,7 +244,7 @@ Result<CsvHeader> find_csv_header(std::string_view text, std::string_view delimi
     requirement = fmt::format(" with one of the columns {}", target.column_names);
     ASSIGN_OR_RETURN(header, match_columns(readings, target.column_names));
   } else {
-    ASSIGN_OR_RETURN(header, infer_header(readings));
+    ASSIGN_OR_RETURN(header, infer_header(readings, options));
   }
   if (header != nullptr) return CsvHeader(*header);
   return make_error(ErrorCode::kInvalidArgument,

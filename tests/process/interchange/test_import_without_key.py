@@ -35,11 +35,12 @@ def state_directory(tmp_path, monkeypatch):
         ("level float8", "(1.5), (NULL), (2.5), (NULL)"),
         ("level float8", "(NULL)"),
         ("word text", "(NULL), (''), ('word'), (' ')"),
+        ("word text", "('word'), ('a'), ('Word'), ('word'), ('b'), (NULL)"),
         ("name text, city text", "('name', 'city'), (NULL, NULL), ('Ada', 'Oslo')"),
         ("amount numeric, rates numeric[]", "(1.234, '{1.234}'), (-12.340, NULL), (NULL, NULL)"),
         (ALL_TYPES_COLUMNS.replace(" PRIMARY KEY", ""), EXTREME_ROWS),
     ],
-    ids=["number", "null", "text", "header_text", "numeric", "all_types"],
+    ids=["number", "null", "text", "header_words", "header_text", "numeric", "all_types"],
 )
 def test_an_export_imports_whole(cluster, connection, tmp_path, extension, columns, rows):
     source, target, copied = (create_table(connection, columns) for _ in range(3))
@@ -103,6 +104,9 @@ def test_a_title_that_may_be_the_header_needs_an_option(cluster, connection, wri
     [
         ("country,2023\nNorway,5\n", ["(Norway,5)"]),
         ("note\na;b\nc;d\n", ["(a;b)", "(c;d)"]),
+        ("name,age\nAda,N/A\nBo,5\nCy,6\n", ["(Ada,N/A)", "(Bo,5)", "(Cy,6)"]),
+        ("name,age\nAda,\nBo,5\nCy,6\n", ["(Ada,)", "(Bo,5)", "(Cy,6)"]),
+        ('name,code\n"Ada","x"\n"Bo","5"\n"Cy","6"\n', ["(Ada,x)", "(Bo,5)", "(Cy,6)"]),
         ("note,id\na;b;c,x\n1;2;3,y\n", ["(1;2;3,y)", "(a;b;c,x)"]),
     ],
 )
@@ -125,6 +129,33 @@ def test_no_row_is_lost_or_added_by_a_guess(cluster, write_file, text, message):
     assert_rejected(
         cluster, ["import", "--create", "absent", write_file("rows.csv", text)], message
     )
+
+
+@pytest.mark.parametrize(
+    ("text", "line_number"),
+    [
+        ("Bus stops,Europe\n" + STOPS, 2),
+        ("Bus stops,Europe\nAuthor,Ada\n" + STOPS, 3),
+        ("Bus stops,Europe,Draft\n" + STOPS, 2),
+        ("Bus stops,Europe\n\ncode,city\nOSL,Oslo\nRIX,Riga\n", 3),
+    ],
+)
+def test_a_title_of_several_cells_needs_an_option(
+    cluster, connection, write_file, text, line_number
+):
+    table, option = make_table_name(), f"--header-line {line_number}"
+    arguments = ["import", "--create", table, write_file("rows.csv", text)]
+    assert_rejected(cluster, arguments, option)
+    cluster.run_command(*arguments, *option.split())
+    assert sorted(connection.execute(f"SELECT city FROM {table}")) == [("Oslo",), ("Riga",)]
+
+
+def test_a_quoted_header_in_one_column_needs_an_option(cluster, connection, write_file):
+    table = create_table(connection, "word text")
+    path = write_file("rows.csv", 'word\n"a"\n"word"\n"b"\n')
+    assert_rejected(cluster, ["import", table, path], "line 3", "--repeated-header data")
+    cluster.run_command("import", table, path, "--repeated-header=data")
+    assert read_rows(connection, table) == ["(a)", "(b)", "(word)"]
 
 
 def test_a_file_without_a_known_column_is_rejected(cluster, connection, write_file, tmp_path):

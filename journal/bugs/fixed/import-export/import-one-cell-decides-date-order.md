@@ -8,7 +8,7 @@
 
 **Fix:** There must be one such value for every 11 with two readings, the ratio of the first 13 days of a month. A
 majority, as for decimal separators, was rejected: it would refuse the daily data of the first 23 days. In a column of
-at most 11 ambiguous dates one cell still decides, since the column then looks like correct data.
+at most 11 ambiguous dates one cell still decided, until [a later fix](import-guesses-dates-and-stores-header.md).
 
 **Cost:** More files need `--date-order`.
 

@@ -13,7 +13,7 @@ The table with a key keeps its rule: taking the best match there would skip the 
 The first version took any row with one name for a title, under any delimiter. A review lost the first row of `,city` from pandas, and of one column whose values
 contain `|`. A title must now be in the first cell, and a file that is also a single column is an error.
 
-A title of several words in separate cells, as wide as the table, still names the columns of a new table. The note about columns that became `text` shows it.
+A title of several cells needed [another fix](import-stores-title-or-quoted-header.md).
 
 **Cost.** None.
 

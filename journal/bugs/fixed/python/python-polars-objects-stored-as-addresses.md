@@ -8,7 +8,9 @@
 
 **Fix:** A Polars frame is converted by column, and objects as those of a list. `uuid.UUID` objects, which were refused,
 now work for `uuid` and `text` columns. An Arrow table that the caller made from such a frame already holds the
-addresses, and cannot be recognized.
+addresses, and cannot be recognized. That was checked with Polars 1.44: `to_arrow` gives a plain `fixed_size_binary[8]`,
+without metadata in its field or schema. The objects are lost before Nyala is called, and rejecting that type would
+reject every real 8-byte value. So this is no bug of Nyala.
 
 **Cost:** None.
 
