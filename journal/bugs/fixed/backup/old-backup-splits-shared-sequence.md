@@ -15,5 +15,8 @@ A renamed table took the sequence of a new table with its old name, and repeated
 not among the backup's users of that sequence.
 
 **Cost:** A backup of chosen tables that omits a shared sequence's owner cannot be told from that case, and also gets a copy.
+That was examined again, and stays. It needs a 0.2.0 backup without the DDL log, whose restore already requires `--sequence`. The backup and the cluster are the same in both cases:
+the table's default names a sequence that another table owns. A copy repeats no value within either table, whereas sharing can repeat the table's own values.
+To share it, advance the original with `setval`, and set the column's default again.
 
 **Test:** `test_sequence_without_a_recorded_owner_stays_shared` in `tests/compatibility/test_stored_backups.py`.

@@ -13,6 +13,6 @@
 | Keep leased tablets after their drop | Their deletion is what stops clients with stale routes, so each would need a new fenced state. Not tried |
 | Make DDL wait, as `pg_dump` does | A backup would stop all DDL of the gateway whose statement waits |
 
-**Cost:** The repeated work. A backup still fails after 20 attempts, if such DDL recurs faster than its tables can be saved.
+**Cost:** The repeated work. A backup [still fails](../../open/removed-rows-end-backups-and-change-scans.md) after 20 attempts, if such DDL recurs faster than its tables can be saved.
 
 **Test:** `test_ddl_that_removes_rows_restarts_a_backup`.

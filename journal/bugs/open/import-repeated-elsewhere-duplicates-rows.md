@@ -1,0 +1,18 @@
+# A non-atomic import that is repeated on another machine duplicates rows
+
+**Found by** the review of the fix for repeated imports.
+
+**Symptom.** After an interrupted `nyala import --no-atomic` into a table without a primary key, the same command on another machine stores the first run's rows again. So does one of input above a transaction's limit, which cannot be atomic.
+
+**Cause.** Only a local record tells a repetition from a second import of the same rows.
+
+**Not attempted.** These were considered:
+
+| Option | Obstacle |
+|---|---|
+| Hidden keys from the file's content | A second, intended import would silently add nothing |
+| A record in the cluster, by the file's content | It cannot tell a dead import from a slow one of an equal file on another machine, and would merge the two. A missing row is worse than a repeated one |
+
+**Workaround.** Use the default, which is atomic. Or repeat the command with the same paths and a shared `XDG_STATE_HOME`.
+
+**Test.** `tests/known_bugs/test_import_repeated_elsewhere.py`.
