@@ -9,7 +9,7 @@ using namespace std::chrono_literals;
 
 /// No operation may time out later than this after the last failure has ended.
 constexpr Duration kMaxRecoveryTime = 8s;
-/// See journal/bugs/open/replicas-reopen-late-after-disk-failures.md.
+/// See journal/bugs/fixed/replication/replicas-reopen-late-after-disk-failures.md.
 constexpr Duration kMaxDiskRecoveryTime = 40s;
 
 /// See journal/bugs/open/write-times-out-during-repeated-splits.md.

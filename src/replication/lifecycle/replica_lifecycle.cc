@@ -188,14 +188,20 @@ void HostedReplica::hand_over_log(phase::Failed& failed) {
 }
 
 void HostedReplica::reopen_if_due(phase::Failed& failed) {
-  if (!group_.has_data() && (has_leader() || is_copying_)) {
+  const ReplicaDisks::Disk& disk =
+      context_.disks.get_disks()[context_.disks.find_disk(get_directory_name())];
+  const bool is_disk_unusable = disk.failure || disk.failed_probe_count != 0;
+  failed.has_failed_disk |= is_disk_unusable;
+  if (failed.has_failed_disk && !is_disk_unusable && !is_copying_) {
+    // The backoff ends with its cause. A leader may be another failed replica, which has no copy.
+    failure_count_ = 0;
+    failed.reopen_tick = 0;
+  } else if (!group_.has_data() && (has_leader() || is_copying_)) {
     failed.reopen_tick =
         std::max(failed.reopen_tick, context_.tick_count + kCopySourceTimeoutTicks);
   }
   if (context_.tick_count < failed.reopen_tick || !operations_.is_empty()) return;
   // Attempts on a disk that may be merely busy would count toward kMaxIoFailureCount.
-  const ReplicaDisks::Disk& disk =
-      context_.disks.get_disks()[context_.disks.find_disk(get_directory_name())];
   if (disk.is_suspended && !disk.failure && group_.has_data()) return;
   group_.end_log_transfer();
   phase_.enter_phase(phase::Opening{std::move(failed.failure)});

@@ -48,6 +48,8 @@ struct Failed {
   uint64_t reopen_tick = 0;
   /// The ticks for which it has led, to hand over its log.
   uint64_t leader_tick_count = 0;
+  /// Its disk has been unusable during this phase.
+  bool has_failed_disk = false;
 };
 /// Removed from its group. Keeps its term, its vote and its last log position.
 struct Tombstone {};

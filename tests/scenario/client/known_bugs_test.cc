@@ -54,31 +54,6 @@ TEST_F(KnownBugTest, commits_of_the_same_rows_time_out_behind_a_lossy_link) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
 }
 
-// journal/bugs/open/replicas-reopen-late-after-disk-failures.md
-TEST_F(KnownBugTest, a_tablet_stays_unavailable_after_its_disks_work_again) {
-  cluster_options_.tserver_count = 3;
-  cluster_options_.replica_directories = {"/disk1"};
-  cluster_options_.tserver.maintenance.max_unflushed_age = 1s;
-  start_cluster(make_count_table(1));
-  const auto set_mount_states = [&](MountState state) {
-    for (SimulatedNode& node : cluster_->get_tservers())
-      node.get_machine().set_mount_state("/disk1", state);
-  };
-  // The delay depends on the phase of the backoff.
-  Duration delay{};
-  for (Duration outage = 20s; outage < 40s && delay < 8s; outage += 2s) {
-    increment_rows(0, 1);
-    set_mount_states(MountState::kFailed);
-    get_simulation().run_for(outage);
-    set_mount_states(MountState::kHealthy);
-    const MonotonicTime start_time = get_time();
-    ASSERT_FALSE(write_batches({make_increments(0, 1)}, {.timeout = 2min}).error);
-    delay = get_time() - start_time;
-    get_simulation().run_for(1min);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 8s), "delay");
-}
-
 // journal/bugs/open/unexplained-stalls.md
 TEST_F(KnownBugTest, a_server_without_cpu_time_delays_writes_by_over_a_second) {
   start_servers(5);

@@ -290,5 +290,30 @@ TEST_F(SeveralDisksTest, successors_of_a_split_share_the_disk_of_their_parent) {
   expect_all_rows();
 }
 
+TEST_F(SeveralDisksTest, a_tablet_serves_soon_after_the_disks_of_all_its_replicas_work_again) {
+  cluster_options_.replica_directories = {"/disk1"};
+  start_cluster(make_count_table(1));
+  const auto set_mount_states = [&](MountState state) {
+    for (SimulatedNode& node : cluster_->get_tservers())
+      node.get_machine().set_mount_state("/disk1", state);
+  };
+  int64_t write_count = 0;
+  for (const MountState state : {MountState::kFailed, MountState::kHung}) {
+    // The delay would depend on the phase of the backoff.
+    for (Duration outage = 2s; outage < 40s; outage += 3s) {
+      increment_rows(0, 1);
+      set_mount_states(state);
+      get_simulation().run_for(outage);
+      set_mount_states(MountState::kHealthy);
+      const MonotonicTime start_time = get_time();
+      ASSERT_FALSE(write_batches({make_increments(0, 1)}, {.timeout = 2min}).error);
+      EXPECT_LT(get_time() - start_time, 8s) << outage;
+      write_count += 2;
+      get_simulation().run_for(1min);
+    }
+  }
+  EXPECT_EQ(read_counts(), make_counts(0, 1, write_count));
+}
+
 }  // namespace
 }  // namespace nyala
