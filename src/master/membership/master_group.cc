@@ -73,6 +73,14 @@ void MasterGroup::remove_master(const pb::RemoveMasterRequest& request,
       std::ranges::count_if(configuration.members, [&](const Member& other) {
         return other.is_voter && other != *member && is_master_live(core_, other.server_id);
       });
+  const size_t remaining_count = configuration.count_voters() - member->is_voter;
+  if (2 * other_live_count <= remaining_count) {
+    return reply(
+        make_error(ErrorCode::kInvalidArgument,
+                   "the masters would have no majority without {}: {} of the {} other voters run. "
+                   "Start them, wait until a new master has joined, or remove a stopped one first",
+                   request.address(), other_live_count, remaining_count));
+  }
   // Otherwise the others could not remove it after it has stopped.
   if (is_master_live(core_, member->server_id) &&
       2 * other_live_count > configuration.count_voters()) {

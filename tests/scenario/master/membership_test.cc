@@ -297,5 +297,21 @@ TEST_F(MembershipTest, only_a_stopped_master_can_be_removed) {
   EXPECT_EQ(get_status().masters_size(), 3);
 }
 
+TEST_F(MembershipTest, no_removal_leaves_the_masters_without_a_majority) {
+  const auto remove_master = [this](size_t index) {
+    pb::RemoveMasterRequest request;
+    request.set_address(get_master(index).get_address());
+    return run_call(kRemoveMasterMethod, request).error_or(Error{}).code;
+  };
+  start_cluster(1, 3);
+  EXPECT_EQ(remove_master(0), ErrorCode::kInvalidArgument);
+  client_.reset();
+  start_cluster(3, 3);
+  get_master(0).get_machine().kill_process();
+  run_for(5s);
+  for (const size_t index : {1, 2}) ASSERT_EQ(remove_master(index), ErrorCode::kInvalidArgument);
+  EXPECT_EQ(get_status().masters_size(), 3);
+}
+
 }  // namespace
 }  // namespace nyala
