@@ -154,9 +154,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
-- [Consumers silently diverge after a recovery](bugs/open/consumer-misses-deletion-after-master-recovery.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
-- [Delayed commands let a truncation skip the drain](bugs/open/delayed-commands-drop-tablet-without-drain.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
@@ -176,11 +174,8 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [A repeated deletion loses a row whose last update has an unavailable value](bugs/fixed/ingest/repeated-deletion-loses-row-with-unavailable-value.md)
-- [A tablet stays unavailable for up to 26 s after its disks work again (open)](bugs/open/replicas-reopen-late-after-disk-failures.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
-- [A resend applies after a recovery has given up a truncated tablet](bugs/open/resend-applies-again-after-recovered-truncation.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
-- [A tablet server that has missed a rewrite is no survivor of the table](bugs/open/survivor-of-missed-rewrite-has-no-rows.md)
 - [A table that is restored alone lacks its partitions](bugs/fixed/backup/table-restore-loses-partitions.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)

@@ -27,6 +27,7 @@ struct AdminArguments {
   bool prints_json = false;
   bool skips_wait = false;
   bool accepts_data_loss = false;
+  bool accepts_resends = false;
 };
 
 using AdminAction = std::function<Result<void>(MasterConnection&, const AdminArguments&)>;
@@ -310,17 +311,32 @@ Result<void> check_lost_servers_are_down(MasterConnection& masters) {
   return {};
 }
 
+void print_lost_records(const pb::RecoverTabletsResponse& response, bool accepts_resends) {
+  for (const std::string& name : response.lost_record_tables()) {
+    fmt::println(
+        "Table {}: the records of its producers are lost. {}", name,
+        accepts_resends
+            ? "Their writes now apply, including resends"
+            : "Their writes to the removed ranges have an unknown outcome for 7 days, or until "
+              "`nyala recover --accept-resends`");
+  }
+}
+
 Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& arguments) {
   if (arguments.accepts_data_loss) RETURN_IF_ERROR(check_lost_servers_are_down(masters));
   pb::RecoverTabletsRequest request;
   request.set_accepts_data_loss(arguments.accepts_data_loss);
+  request.set_accepts_resends(arguments.accepts_resends);
   ASSIGN_OR_RETURN(const auto response, masters.run_call(kRecoverTabletsMethod, request));
+  print_lost_records(response, arguments.accepts_resends);
   size_t lost_count = 0;
   size_t waiting_count = 0;
+  bool has_dropped_tablet = false;
   for (const auto& tablet : response.tablets()) {
     if (tablet.is_dropped()) {
       fmt::println("Tablet {}: removed by DDL, which waits for its lost servers or failed replicas",
                    tablet.tablet_id());
+      has_dropped_tablet = true;
       continue;
     }
     if (tablet.is_unreported()) {
@@ -342,6 +358,15 @@ Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& ar
     fmt::println("Tablet {} of {}: {}", tablet.tablet_id(), tablet.table_name(),
                  tablet.survivor_address().empty() ? "no replica survives"
                                                    : "survives on " + tablet.survivor_address());
+  }
+  if (has_dropped_tablet) {
+    fmt::println(
+        "If the table of a removed tablet remains, producers can write to its range only after "
+        "`nyala recover --accept-resends`, or after 7 days.");
+  }
+  for (const auto& former : response.former_tables()) {
+    fmt::println("Table {}: its rows from before a rewrite survive, as the table {}",
+                 former.table_name(), former.recovered_name());
   }
   if (response.has_timestamp_tablet()) {
     fmt::println("The timestamp tablet: needs new voters without the lost servers");
@@ -432,10 +457,15 @@ void add_admin_commands(CLI::App& app) {
   }
   decommission->add_flag("--accept-data-loss", arguments->accepts_data_loss,
                          "State that a server which does not answer can never run again");
-  add_command(app, "recover", "Restart the tablets that have lost their majority for good",
-              recover_tablets)
-      ->add_flag("--accept-data-loss", arguments->accepts_data_loss,
-                 "Act, although acknowledged writes may be lost (default: only list the tablets)");
+  CLI::App* recover =
+      add_command(app, "recover", "Restart the tablets that have lost their majority for good",
+                  recover_tablets);
+  recover->add_flag(
+      "--accept-data-loss", arguments->accepts_data_loss,
+      "Act, although acknowledged writes may be lost (default: only list the tablets)");
+  recover->add_flag(
+      "--accept-resends", arguments->accepts_resends,
+      "Let producers write where their records are lost, although a resend applies again");
 }
 
 }  // namespace nyala

@@ -97,19 +97,42 @@ void ClusterView::apply_peer_reports(const pb::HeartbeatRequest& request) {
   }
 }
 
-void ClusterView::apply_gateway_report(
-    const std::string& address,
-    const google::protobuf::RepeatedPtrField<pb::OpenScans>& open_scans) {
-  if (!gateways_.contains(address)) gateways_ = get_gateways();
-  gateways_[address] = {now_, open_scans};
+void ClusterView::apply_gateway_report(const pb::ReportGatewayRequest& report) {
+  const auto find_gateway = [&](const auto& is_match) -> GatewayView* {
+    const auto [first, end] = gateways_.equal_range(report.address());
+    const auto entry =
+        std::find_if(first, end, [&](const auto& other) { return is_match(other.second); });
+    return entry != end ? &entry->second : nullptr;
+  };
+  GatewayView* gateway = find_gateway([&](const GatewayView& other) {
+    return other.has_reported && other.reader_id == report.reader_id();
+  });
+  if (gateway == nullptr) {
+    std::erase_if(gateways_, [this](const auto& entry) {
+      return !is_gateway_listed(entry.first, entry.second) &&
+             now_ - entry.second.report_time > options_.liveness_timeout;
+    });
+    gateway = find_gateway(std::not_fn(&GatewayView::has_reported));
+    if (gateway == nullptr) gateway = &gateways_.emplace(report.address(), GatewayView{})->second;
+    *gateway = {.reader_id = report.reader_id(), .first_report_time = now_};
+  }
+  gateway->report_time = now_;
+  gateway->open_scans = report.open_scans();
+  gateway->version = report.version();
 }
 
-std::map<std::string, GatewayView> ClusterView::get_gateways() const {
-  std::map<std::string, GatewayView> gateways = gateways_;
-  std::erase_if(gateways, [&](const auto& entry) {
-    return now_ - entry.second.report_time > kGatewayRetention;
-  });
-  return gateways;
+bool ClusterView::is_gateway_listed(const std::string& address, const GatewayView& gateway) const {
+  const auto [first, end] = gateways_.equal_range(address);
+  return now_ - gateway.report_time <= kGatewayRetention &&
+         (!gateway.has_reported || std::none_of(first, end, [&](const auto& other) {
+           return other.second.first_report_time > gateway.report_time;
+         }));
+}
+
+std::multimap<std::string, GatewayView> ClusterView::get_gateways() const {
+  return {std::from_range, gateways_ | std::views::filter([this](const auto& entry) {
+                             return is_gateway_listed(entry.first, entry.second);
+                           })};
 }
 
 std::vector<ServerId> ClusterView::list_unreachable_peers(ServerId server_id,

@@ -13,6 +13,7 @@
 #include "master/catalog/catalog.pb.h"
 #include "master/indexed_map.h"
 #include "master/master_options.h"
+#include "protocol/console.pb.h"
 
 namespace nyala {
 
@@ -83,6 +84,10 @@ struct GatewayView {
   google::protobuf::RepeatedPtrField<pb::OpenScans> open_scans;
   /// Otherwise report_time is the start of this view.
   bool has_reported = true;
+  /// Tells the processes apart that have one address, as after a restart or on several machines.
+  uint64_t reader_id = 0;
+  MonotonicTime first_report_time;
+  pb::ProcessVersion version;
 };
 
 struct ServerView {
@@ -146,11 +151,10 @@ class ClusterView {
 
   /// Requires that the request's incarnation is the registered one.
   void apply_heartbeat(const pb::HeartbeatRequest& request);
-  void apply_gateway_report(const std::string& address,
-                            const google::protobuf::RepeatedPtrField<pb::OpenScans>& open_scans);
+  void apply_gateway_report(const pb::ReportGatewayRequest& report);
   /// Adds a gateway that has reported to an earlier leader.
   void add_unresponsive_gateway(const std::string& address) {
-    gateways_[address] = {.report_time = now_, .has_reported = false};
+    gateways_.emplace(address, GatewayView{.report_time = now_, .has_reported = false});
   }
   /// ServerView::pending_registration expires with the last copy of the result.
   std::shared_ptr<void> begin_registration(ServerId server_id);
@@ -175,8 +179,9 @@ class ClusterView {
   const TabletView& get_tablet(TabletId tablet_id) const;
   const IndexedMap<TabletId, TabletView>& get_tablets() const { return tablets_; }
 
-  /// By address. Includes those that went unresponsive in the last minutes.
-  std::map<std::string, GatewayView> get_gateways() const;
+  /// By address. Includes those that went unresponsive in the last minutes, unless another has
+  /// started at that address since.
+  std::multimap<std::string, GatewayView> get_gateways() const;
 
   /// Returns the live peers to which a live server has had no direct link for `min_duration`.
   std::vector<ServerId> list_unreachable_peers(ServerId server_id, Duration min_duration) const;
@@ -184,6 +189,10 @@ class ClusterView {
   bool are_connected(ServerId first_id, ServerId second_id) const;
   /// True if the server has sent a full report and a recent heartbeat.
   bool is_server_live(ServerId server_id) const;
+  /// True if the server is live, and has sent a heartbeat after `time`.
+  bool has_reported_since(ServerId server_id, MonotonicTime time) const {
+    return is_server_live(server_id) && get_server(server_id).previous_heartbeat_time > time;
+  }
   /// True if a Raft peer reports the server as up, or it has fetched a timestamp, within the
   /// liveness timeout.
   bool is_server_heard_by_others(ServerId server_id) const;
@@ -213,6 +222,7 @@ class ClusterView {
   Timestamp get_timestamp() const { return timestamp_; }
 
  private:
+  bool is_gateway_listed(const std::string& address, const GatewayView& gateway) const;
   void apply_peer_reports(const pb::HeartbeatRequest& request);
   /// Forgets old observations, and returns true if most of the others say that the server is down.
   bool check_isolation(ServerView& server) const;
@@ -230,7 +240,7 @@ class ClusterView {
   IndexedMap<ServerId, ServerView> servers_;
   IndexedMap<TabletId, TabletView> tablets_;
   std::vector<TabletId> changed_tablet_ids_;
-  std::map<std::string, GatewayView> gateways_;
+  std::multimap<std::string, GatewayView> gateways_;
 };
 
 }  // namespace nyala

@@ -39,7 +39,8 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          !update.planned_split_ids().empty() || !update.completed_split_ids().empty() ||
          !update.cancelled_split_ids().empty() || !update.adopted_splits().empty() ||
          !update.retired_skipped_ids().empty() || !update.expansions().empty() ||
-         !update.adopted_tables().empty() || !update.adopted_dropped_tablets().empty();
+         !update.adopted_tables().empty() || !update.adopted_dropped_tablets().empty() ||
+         !update.kept_tablets().empty();
 }
 
 pb::DiskStateReport make_position(ServerId server_id, uint64_t wal_position) {

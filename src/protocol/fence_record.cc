@@ -44,7 +44,8 @@ void merge_entries(Entries<Entry>& entries, const Entries<Entry>& others) {
 }  // namespace
 
 uint64_t get_min_registration_epoch(const pb::FenceRecord& record, ServerId server_id) {
-  return find_entry(record.servers(), server_id.value).epoch();
+  return std::max(find_entry(record.servers(), server_id.value).epoch(),
+                  record.min_registration_epoch());
 }
 
 const pb::FenceRecord::Tablet& get_tablet_fence(const pb::FenceRecord& record, TabletId tablet_id) {
@@ -57,6 +58,7 @@ const pb::FenceRecord::Table& get_table_fence(const pb::FenceRecord& record, Tab
 
 bool includes_fence_record(const pb::FenceRecord& record, const pb::FenceRecord& other) {
   return other.epoch() <= record.epoch() && other.gateway_fence() <= record.gateway_fence() &&
+         other.min_registration_epoch() <= record.min_registration_epoch() &&
          includes_entries(record.servers(), other.servers()) &&
          includes_entries(record.tablets(), other.tablets()) &&
          includes_entries(record.tables(), other.tables());
@@ -66,6 +68,8 @@ bool merge_fence_record(pb::FenceRecord& record, const pb::FenceRecord& other) {
   if (includes_fence_record(record, other)) return false;
   record.set_epoch(std::max(record.epoch(), other.epoch()));
   record.set_gateway_fence(std::max(record.gateway_fence(), other.gateway_fence()));
+  record.set_min_registration_epoch(
+      std::max(record.min_registration_epoch(), other.min_registration_epoch()));
   merge_entries(*record.mutable_servers(), other.servers());
   merge_entries(*record.mutable_tablets(), other.tablets());
   merge_entries(*record.mutable_tables(), other.tables());

@@ -28,6 +28,16 @@ bool differ_only_in_details(pb::SqlRules left, pb::SqlRules right) {
   return left.SerializeAsString() == right.SerializeAsString();
 }
 
+pb::SqlRules select_column_types(const pb::SqlRules& rules) {
+  pb::SqlRules selected;
+  for (const pb::SqlRules::Check& check : rules.checks()) {
+    if (!check.column_type().empty()) *selected.add_checks() = check;
+  }
+  for (const pb::SqlRules::Details::UserType& type : rules.details().user_types())
+    *selected.mutable_details()->add_user_types() = type;
+  return selected;
+}
+
 const pb::SqlRules::Details::UserType* find_user_type(const ColumnSchema& column,
                                                       const pb::SqlRules& rules) {
   for (const pb::SqlRules::Details::UserType& type : rules.details().user_types()) {

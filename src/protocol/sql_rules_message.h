@@ -21,6 +21,9 @@ inline bool has_row_security_flag(const pb::SqlRules& rules) {
   return rules.details().has_row_security() || rules.details().forces_row_security();
 }
 
+/// Returns only the rules that give columns their SQL types.
+pb::SqlRules select_column_types(const pb::SqlRules& rules);
+
 /// Returns nullptr if `column` has a built-in type.
 const pb::SqlRules::Details::UserType* find_user_type(const ColumnSchema& column,
                                                       const pb::SqlRules& rules);

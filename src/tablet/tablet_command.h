@@ -51,7 +51,7 @@ struct CloseCommand {};
 /// two successors inherit. A change of the configuration, a staged chunk or a closure that comes
 /// first cancels it. See docs/internals/splits.md.
 struct SplitCommand {
-  /// Of the lower half. The upper half has the next ID.
+  /// Of the lower half. The upper half has the next ID. 0 after a restart in kParentRecoveryEpoch.
   TabletId first_successor_id;
   /// The tablet's own at this entry, and the initial one of both successors.
   Configuration configuration;

@@ -42,7 +42,10 @@ std::string encode_descriptor(const TabletDescriptor& descriptor) {
   writer.write_fixed(descriptor.min_write_version);
   writer.write_fixed(descriptor.min_logged_version);
   writer.write_fixed(descriptor.partition.subbucket.node);
-  if (descriptor.original_table_id) writer.write_fixed(descriptor.original_table_id);
+  if (descriptor.original_table_id) {
+    writer.write_fixed(descriptor.original_table_id);
+    writer.write_string(descriptor.column_types);
+  }
   return encoded;
 }
 
@@ -70,7 +73,10 @@ Result<TabletDescriptor> decode_descriptor(std::string_view encoded) {
   if (version >= 2) descriptor.min_write_version = reader.read_fixed<uint32_t>();
   if (version >= 3) descriptor.min_logged_version = reader.read_fixed<uint32_t>();
   if (version >= 4) descriptor.partition.subbucket.node = reader.read_fixed<uint32_t>();
-  if (version >= 5) descriptor.original_table_id = reader.read_fixed<TableId>();
+  if (version >= 5) {
+    descriptor.original_table_id = reader.read_fixed<TableId>();
+    descriptor.column_types = reader.read_string();
+  }
   if (reader.has_failed() || !reader.is_at_end() || !has_valid_partition(descriptor) ||
       descriptor.history_window < Duration::zero()) {
     return make_error(ErrorCode::kCorruption, "decode_descriptor: malformed descriptor: size={}",

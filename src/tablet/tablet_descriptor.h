@@ -17,6 +17,8 @@ struct TabletDescriptor {
   TableId table_id;
   /// See pb::TableDefinition. Unless it is 0, the encoding has format version 5.
   TableId original_table_id;
+  /// With original_table_id: the serialized select_column_types of the table's pb::SqlRules.
+  std::string column_types;
   /// A TabletState shares it with its store, and so with the table's other tablets.
   std::shared_ptr<const Schema> schema;
   PartitionSchema partition_schema;

@@ -6,6 +6,7 @@
 #include "io/file/file_copy.h"
 #include "io/resource_errors.h"
 #include "protocol/closed_tablet_error.h"
+#include "raft/recovery_epoch.h"
 #include "tablet/transaction/saved_transactions.h"
 
 namespace nyala {
@@ -93,6 +94,15 @@ bool has_row_dependent_result(const TabletCommand& command) {
   if (transaction == nullptr) return std::holds_alternative<WriteCommand>(command);
   const TransactionStep step = transaction->header.step;
   return has_operations(step) || step == TransactionStep::kCommit;
+}
+
+Result<TabletCommand> decode_entry(const LogEntry& entry, std::string& scratch) {
+  if (entry.kind == EntryKind::kCommand) return decode_command(entry.payload.get_view(), scratch);
+  if (entry.kind != EntryKind::kConfiguration ||
+      get_recovery_epoch(entry.term) < kParentRecoveryEpoch)
+    return AdvanceTimeCommand{};
+  ASSIGN_OR_RETURN(Configuration configuration, decode_configuration(entry.payload.get_view()));
+  return SplitCommand{{}, std::move(configuration)};
 }
 
 CommandResult make_discarded_result() {
@@ -367,9 +377,7 @@ Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
   transactions_.remove_expired_records(entry.timestamp);
 
   std::string scratch;
-  Result<TabletCommand> command = entry.kind == EntryKind::kCommand
-                                      ? decode_command(entry.payload.get_view(), scratch)
-                                      : AdvanceTimeCommand{};
+  Result<TabletCommand> command = decode_entry(entry, scratch);
   if (!command) return add_context(command.error(), fmt::format("index={}", entry.index));
   result = CommandReply{{WriteStatus::kApplied}};
   ASSIGN_OR_RETURN(const bool is_done, apply_command(*command, entry, mode, result));
@@ -418,6 +426,7 @@ Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& 
   } else if (std::holds_alternative<CloseCommand>(command)) {
     transactions_.close_tablet(entry.timestamp);
   } else if (auto* split = std::get_if<SplitCommand>(&command)) {
+    if (!split->first_successor_id) transactions_.close_tablet(entry.timestamp);
     split_ = std::make_shared<const SplitCommand>(std::move(*split));
   } else if (const auto* eviction = std::get_if<EvictMarksCommand>(&command)) {
     transactions_.evict_marks(eviction->max_bytes);
@@ -545,9 +554,11 @@ void TabletState::finish_entry() {
 }
 
 void TabletState::advance_split() {
-  if (transactions_.get_close_time() != kMaxTimestamp || transactions_.has_staged_chunks()) {
+  if (split_->first_successor_id &&
+      (transactions_.get_close_time() != kMaxTimestamp || transactions_.has_staged_chunks())) {
     split_.reset();
-  } else if (transactions_.get_queue().get_first_undecided_time() == kMaxTimestamp) {
+  } else if (!transactions_.has_staged_chunks() &&
+             transactions_.get_queue().get_first_undecided_time() == kMaxTimestamp) {
     is_split_ = true;
     transactions_.close_for_split(log_time_);
   }

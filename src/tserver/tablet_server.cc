@@ -7,6 +7,7 @@
 
 #include "common/process/machine_resources.h"
 #include "protocol/master_conversion.h"
+#include "protocol/sql_rules_message.h"
 #include "server/cluster_member.h"
 #include "tserver/exchange/exchange_service.h"
 #include "tserver/maintenance/producer_transfer.h"
@@ -34,15 +35,19 @@ constexpr Duration kMemorySampleInterval = std::chrono::milliseconds(20);
 Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Partition partition) {
   ASSIGN_OR_RETURN(Schema schema, decode_schema(table.schema()));
   std::vector<Type> key_types = schema.get_key_types();
-  return TabletDescriptor{.table_id = TableId{table.table_id()},
-                          .original_table_id = TableId{table.original_table_id()},
-                          .schema = std::make_shared<const Schema>(std::move(schema)),
-                          .partition_schema = convert_from_message(table.partition_schema()),
-                          .partition = std::move(partition),
-                          .history_window = std::chrono::milliseconds(table.history_window_ms()),
-                          .min_write_version = table.min_write_version(),
-                          .min_logged_version = table.min_write_version(),
-                          .key_types = std::move(key_types)};
+  return TabletDescriptor{
+      .table_id = TableId{table.table_id()},
+      .original_table_id = TableId{table.original_table_id()},
+      .column_types = table.original_table_id() != 0
+                          ? select_column_types(table.sql_rules()).SerializeAsString()
+                          : "",
+      .schema = std::make_shared<const Schema>(std::move(schema)),
+      .partition_schema = convert_from_message(table.partition_schema()),
+      .partition = std::move(partition),
+      .history_window = std::chrono::milliseconds(table.history_window_ms()),
+      .min_write_version = table.min_write_version(),
+      .min_logged_version = table.min_write_version(),
+      .key_types = std::move(key_types)};
 }
 
 template <class Cache, class CacheOptions>
@@ -224,6 +229,8 @@ class TabletServer final : public Server, public TabletService {
     pb::TableDefinition& table = *description.mutable_table();
     table.set_table_id(descriptor.table_id.value);
     table.set_original_table_id(descriptor.original_table_id.value);
+    *table.mutable_sql_rules() =
+        parse_message<pb::SqlRules>(descriptor.column_types).value_or(pb::SqlRules());
     table.set_schema(encode_schema(*descriptor.schema));
     *table.mutable_partition_schema() = convert_to_message(descriptor.partition_schema);
     pb::Partition& partition = *description.mutable_partition();

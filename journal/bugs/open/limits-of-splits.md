@@ -12,3 +12,6 @@
 | A transaction that truncates a small table loads into as few tablets, which are split after its commit | Staged tablets are not split | Stage the expanded layout if the transaction is large |
 | The first bulk load of a small table takes [over 1 s longer](../../design/small-tables.md#measurement) | It waits for several rounds of splits | Create more than two successors at once |
 | The tablet count cannot be lowered | No merge exists | |
+
+It was suspected that the replicas of a parent could all move during the first of these stalls, after which no server would create the successors. They cannot: the masters change no membership of a tablet whose leader
+reports that it has split. `tests/scenario/master/stalled_split_test.cc` keeps the disks full for 5 minutes beside three empty servers, and the split then completes.

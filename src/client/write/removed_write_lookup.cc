@@ -46,6 +46,7 @@ RemovedWriteLookup::RemovedWriteLookup(Context& context, const PendingWrite& wri
   request.set_client_id(identity.client_id.value);
   request.set_sequence(identity.sequence);
   request.set_bucket(bucket);
+  request.set_is_binding(identity.is_binding);
   request.set_min_tablet_id(write.min_possible_tablet_id.value);
   if (write.is_ambiguous) request.set_attempted_tablet_id(write.tablet->id.value);
   auto on_response = [this](Result<pb::GetRemovedProducerResponse> response) {

@@ -8,6 +8,7 @@
 
 #include "common/limits.h"
 #include "master/catalog/definition_trimmer.h"
+#include "master/catalog/removed_producers.h"
 #include "master/catalog/sql_object_checks.h"
 #include "master/catalog/table_change.h"
 #include "master/catalog/table_rewrites.h"
@@ -264,6 +265,7 @@ class Catalog::Transaction {
       if (change.create_table().has_original_table()) {
         table->mutable_definition()->set_original_table_id(
             get_original_table_id(old_table->definition()).value);
+        record_former_table(*old_table, *table);
       }
       rewrites_.emplace_back(TableId{old_table->definition().table_id()}, table_id);
     }
@@ -327,6 +329,7 @@ Catalog::Catalog(const pb::CatalogState& state)
   for (const pb::TabletRecord& tablet : state.tablets()) {
     tablets_[{tablet.tablet_id()}] = tablet;
     if (tablet.is_dropped()) dropped_tablet_ids_.insert({tablet.tablet_id()});
+    if (!tablet.keeper_ids().empty()) kept_tablet_ids_.insert({tablet.tablet_id()});
     if (tablet.is_dropped() && !tablet.is_fenced()) ++unfenced_counts_[{tablet.table_id()}];
   }
   for (const pb::ServerRecord& server : state.servers()) {
@@ -802,6 +805,16 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table,
         tablet.set_surplus_membership_index(tablet.membership().index());
     }
   }
+  if (is_feature_enabled(Feature::kLostProducerRecords)) {
+    const std::set<TabletId> remaining_ids =
+        table != nullptr ? collect_tablet_ids(*table) : std::set<TabletId>();
+    for (const pb::RangeRecord& range : tables_[table_id].ranges()) {
+      for (const TabletId tablet_id : list_tablet_ids(range)) {
+        if (!remaining_ids.contains(tablet_id))
+          *tablets_.at(tablet_id).mutable_dropped_range() = range.bounds();
+      }
+    }
+  }
   if (table == nullptr) {
     tables_.erase(table_id);
     staged_table_ids_.erase(table_id);
@@ -833,12 +846,19 @@ bool Catalog::is_id_retired(TabletId tablet_id) const {
          !skipped_ids_.contains_id(tablet_id.value);
 }
 
-uint64_t Catalog::count_retired_ids() const {
-  return next_id_ - kFirstId - tablets_.size() - (get_timestamp_tablet().tablet_id() != 0) -
-         skipped_ids_.count_ids();
+bool Catalog::is_kept_by_others(TabletId tablet_id, ServerId server_id) const {
+  return kept_tablet_ids_.contains(tablet_id) &&
+         !std::ranges::contains(tablets_.at(tablet_id).keeper_ids(), server_id.value);
 }
 
-std::vector<pb::IdRange> Catalog::list_retired_ids() const {
+uint64_t Catalog::count_retired_ids(ServerId server_id) const {
+  return next_id_ - kFirstId - tablets_.size() - (get_timestamp_tablet().tablet_id() != 0) -
+         skipped_ids_.count_ids() + std::ranges::count_if(kept_tablet_ids_, [&](TabletId id) {
+           return is_kept_by_others(id, server_id);
+         });
+}
+
+std::vector<pb::IdRange> Catalog::list_retired_ids(ServerId server_id) const {
   std::vector<pb::IdRange> ranges;
   uint64_t first = kFirstId;
   const auto add_range = [&](uint64_t end) {
@@ -856,6 +876,7 @@ std::vector<pb::IdRange> Catalog::list_retired_ids() const {
     first = end + 1;
   };
   auto tablet_ids = tablets_ | std::views::keys | std::ranges::to<std::vector>();
+  std::erase_if(tablet_ids, [&](TabletId id) { return is_kept_by_others(id, server_id); });
   if (const TabletId timestamp_id{get_timestamp_tablet().tablet_id()}) {
     tablet_ids.insert(std::ranges::lower_bound(tablet_ids, timestamp_id), timestamp_id);
   }
@@ -893,6 +914,13 @@ void Catalog::update_cluster(const pb::CatalogEntry::UpdateCluster& entry) {
     }
   }
   undrained_tablet_ids_.insert_range(entry.undrained_tablet_ids());
+  for (const uint64_t tablet_id : entry.lost_record_tablet_ids())
+    record_lost_producers({tablet_id}, entry.timestamp());
+  for (const pb::TabletRecord& kept : entry.kept_tablets()) {
+    if (!fence_tablet({kept.tablet_id()}, entry.timestamp())) continue;
+    *tablets_.at({kept.tablet_id()}).mutable_keeper_ids() = kept.keeper_ids();
+    kept_tablet_ids_.insert({kept.tablet_id()});
+  }
   for (const uint64_t tablet_id : entry.fenced_tablet_ids()) {
     if (fence_tablet({tablet_id}, entry.timestamp())) delete_tablet({tablet_id});
   }
@@ -915,6 +943,12 @@ void Catalog::record_membership(const pb::TabletRecord& update) {
       count_voters(update.membership()) != count_voters(tablet.membership())) {
     extend_fence({});
   }
+  // The consumers may have read writes that the restart from a survivor has discarded.
+  if (const auto table = tables_.find({tablet.table_id()});
+      table != tables_.end() && update.recovery_epoch() > tablet.recovery_epoch() &&
+      is_feature_enabled(Feature::kInvalidatedConsumers)) {
+    invalidate_consumers(table->second);
+  }
   tablet.set_recovery_epoch(update.recovery_epoch());
   *tablet.mutable_membership() = update.membership();
   if (!find_member(tablet.membership(), {tablet.move_source_id()})) tablet.clear_move_source_id();
@@ -923,13 +957,16 @@ void Catalog::record_membership(const pb::TabletRecord& update) {
 void Catalog::erase_tablet(TabletId tablet_id) {
   tablets_.erase(tablet_id);
   dropped_tablet_ids_.erase(tablet_id);
+  kept_tablet_ids_.erase(tablet_id);
 }
 
 void Catalog::delete_tablet(TabletId tablet_id) {
   pb::TabletRecord tablet = std::move(tablets_.at(tablet_id));
   erase_tablet(tablet_id);
   const auto table = tables_.find({tablet.table_id()});
-  if (table == tables_.end() || !table->second.has_before_range_drop()) return;
+  if (table == tables_.end()) return;
+  if (is_former_tablet(table->second, tablet_id)) table->second.clear_before_rewrite();
+  if (!table->second.has_before_range_drop()) return;
   *table->second.mutable_before_range_drop()->add_deleted_tablets() = std::move(tablet);
 }
 
@@ -972,6 +1009,18 @@ bool Catalog::fence_tablet(TabletId tablet_id, uint64_t timestamp) {
   return true;
 }
 
+void Catalog::record_lost_producers(TabletId tablet_id, uint64_t timestamp) {
+  const auto entry = tablets_.find(tablet_id);
+  // A tablet is fenced before its deletion only once its records are saved or inherited.
+  if (entry == tablets_.end() || entry->second.is_fenced() || entry->second.parent_id() != 0 ||
+      !is_feature_enabled(Feature::kLostProducerRecords)) {
+    return;
+  }
+  const auto table = tables_.find({entry->second.table_id()});
+  if (table == tables_.end()) return;
+  add_lost_tablet(*table->second.mutable_removed_producers(), entry->second, {timestamp});
+}
+
 void Catalog::record_recovery(uint64_t skipped_id_count) {
   recovery_position_ = get_version();
   ++recovery_count_;
@@ -982,11 +1031,14 @@ void Catalog::record_recovery(uint64_t skipped_id_count) {
   skipped_epochs.set_epoch(get_fence().epoch() + skipped_id_count);
   extend_fence(skipped_epochs);
   fence_lost_servers();
+  fence_all_servers();
   if (get_timestamp_tablet().tablet_id() != 0 && !is_timestamp_tablet_placed()) {
     allocate_timestamp_tablet({});
   }
   for (auto& [table_id, table] : tables_) {
     reserve_lost_versions(table);
+    // The lost changes may have opened batches, whose ends no later batch may skip.
+    if (is_feature_enabled(Feature::kInvalidatedConsumers)) invalidate_consumers(table);
     for (pb::RangeRecord& range : *table.mutable_ranges()) {
       range.set_may_have_lost_placement(!range.has_initial_table_index());
     }

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "common/cluster_version.h"
+#include "common/features.h"
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/transaction_id.h"
@@ -48,6 +49,10 @@ class Catalog {
 
   ClusterId get_cluster_id() const { return cluster_id_; }
   const pb::ClusterVersions& get_cluster_versions() const { return cluster_versions_; }
+  /// Unlike the process's VersionGate, this is the same on every master at each entry.
+  bool is_feature_enabled(Feature feature) const {
+    return cluster_versions_.cluster_version() >= kFeatures[std::to_underlying(feature)].version;
+  }
   bool is_bootstrapped() const { return is_bootstrapped_; }
   bool is_balancing_paused() const { return is_balancing_paused_; }
   TabletId get_next_tablet_id() const { return {next_id_}; }
@@ -59,10 +64,11 @@ class Catalog {
            tablet_id.value < skipped_ids_.get_ranges().rbegin()->second;
   }
   /// Retired IDs are the allocated ones that belong to no tablet and are not skipped. The ranges
-  /// are ascending.
+  /// are ascending. The count and the ranges include the tablets that only servers other than
+  /// `server_id` keep: see pb::TabletRecord::keeper_ids.
   bool is_id_retired(TabletId tablet_id) const;
-  uint64_t count_retired_ids() const;
-  std::vector<pb::IdRange> list_retired_ids() const;
+  uint64_t count_retired_ids(ServerId server_id = {}) const;
+  std::vector<pb::IdRange> list_retired_ids(ServerId server_id = {}) const;
   uint64_t get_version() const { return ddl_log_.size(); }
   /// Returns the position of the last entry for which changes_definitions is true, or 0.
   uint64_t get_definition_position() const { return definition_position_; }
@@ -148,6 +154,9 @@ class Catalog {
   void erase_tablet(TabletId tablet_id);
   /// Returns false unless the tablet has a record and is dropped.
   bool fence_tablet(TabletId tablet_id, uint64_t timestamp);
+  /// Makes the outcome of producers' writes to the range of the dropped tablet unknown.
+  void record_lost_producers(TabletId tablet_id, uint64_t timestamp);
+  bool is_kept_by_others(TabletId tablet_id, ServerId server_id) const;
   void record_recovery(uint64_t skipped_id_count);
   void skip_to_version(uint64_t version);
   void skip_ids(uint64_t id_count);
@@ -166,6 +175,9 @@ class Catalog {
   /// Turns staged rewrites and truncations into skipped IDs, since their commit may be lost.
   void skip_staged_replacements();
   void replace_unreported_tablet(TabletId tablet_id);
+  void restore_former_table(const pb::CatalogEntry::AbandonServers::FormerTable& former);
+  /// Erases the tablets of `range`, and makes it one whose tablets start with rows.
+  void clear_adopting_range(pb::TableRecord& table, pb::RangeRecord& range);
 
   // In catalog_servers.cc.
   Result<void> register_server(const pb::RegisterServerRequest& request);
@@ -177,6 +189,8 @@ class Catalog {
   /// Fences every process of `server` until it registers again.
   void fence_server(pb::ServerRecord& server);
   void fence_lost_servers();
+  /// Covers the servers whose registration a recovery has lost too.
+  void fence_all_servers();
   /// Merges `addition` into the record, and starts the next epoch.
   void extend_fence(const pb::FenceRecord& addition);
   void update_fence(const pb::CatalogEntry::UpdateFence& update);
@@ -209,6 +223,7 @@ class Catalog {
 
   // Derived from the above.
   std::set<TabletId> dropped_tablet_ids_;
+  std::set<TabletId> kept_tablet_ids_;
   std::map<std::string, TableId> table_ids_;
   std::map<uint64_t, size_t> ddl_indexes_by_request_;
   std::map<TransactionId, Timestamp> commit_timestamps_;

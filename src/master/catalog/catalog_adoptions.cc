@@ -2,11 +2,18 @@
 // master/membership/skipped_tablets.h.
 #include <algorithm>
 
-#include "common/features.h"
 #include "master/catalog/catalog.h"
 #include "master/catalog/table_change.h"
 
 namespace nyala {
+namespace {
+
+/// Its version only bounds those of the adopted tablets from below.
+void add_lowest_initial_table(pb::TableRecord& table) {
+  write_schema_version(*(*table.add_initial_tables() = table.definition()).mutable_schema(), 1);
+}
+
+}  // namespace
 
 void Catalog::update_adoptions(const pb::CatalogEntry::UpdateCluster& entry) {
   for (const pb::CatalogEntry::AdoptTable& adoption : entry.adopted_tables())
@@ -42,34 +49,75 @@ void Catalog::adopt_table(const pb::CatalogEntry::AdoptTable& adoption, uint64_t
   pb::TableRecord& table = tables_.at(table_id);
   pb::TableDefinition& definition = *table.mutable_definition();
   definition.mutable_partition_schema()->set_bucket_count(adoption.bucket_count());
-  // Its version only bounds those of the tablets from below.
-  table.clear_initial_tables();
-  write_schema_version(*(*table.add_initial_tables() = definition).mutable_schema(), 1);
+  add_lowest_initial_table(table);
   definition.set_schema(adoption.schema());
   record_lost_changes(table);
   definition.set_min_write_version(get_schema_version(definition));
   definition.set_change_timestamp(std::max(definition.change_timestamp(), timestamp));
   reject_snapshots_through(definition, timestamp);
   for (auto [range, adopted] : std::views::zip(*table.mutable_ranges(), adoption.ranges())) {
-    for (const TabletId tablet_id : list_tablet_ids(range)) {
-      for (const TabletId successor_id : list_successor_ids(tablets_.at(tablet_id)))
-        erase_tablet(successor_id);
-      erase_tablet(tablet_id);
-    }
+    if (adopted.tablets().empty()) continue;
+    clear_adopting_range(table, range);
     *range.mutable_tablets() = adopted.tablets();
     range.set_first_tablet_id(adopted.tablets(0).origin_id());
-    range.set_initial_table_index(0);
-    range.set_is_adopted(true);
   }
+  compact_initial_tables(table);
   for (const pb::TabletRecord& tablet : adoption.tablets()) adopt_tablet(tablet, table_id);
 }
 
-void Catalog::skip_staged_replacements() {
-  // The catalog's own version is part of the replicated state.
-  if (cluster_versions_.cluster_version() <
-      kFeatures[std::to_underlying(Feature::kTabletAdoption)].version) {
+void Catalog::clear_adopting_range(pb::TableRecord& table, pb::RangeRecord& range) {
+  for (const TabletId tablet_id : list_tablet_ids(range)) {
+    for (const TabletId successor_id : list_successor_ids(tablets_.at(tablet_id)))
+      erase_tablet(successor_id);
+    erase_tablet(tablet_id);
+  }
+  range.set_initial_table_index(table.initial_tables_size() - 1);
+  range.set_is_adopted(true);
+}
+
+void Catalog::restore_former_table(const pb::CatalogEntry::AbandonServers::FormerTable& former) {
+  const auto is_kept = [this](const pb::TabletRecord& tablet) {
+    const auto entry = tablets_.find({tablet.tablet_id()});
+    return entry != tablets_.end() && entry->second.first_successor_id() == 0 &&
+           std::ranges::contains(entry->second.keeper_ids(),
+                                 tablet.membership().members(0).server_id());
+  };
+  const auto rewritten = tables_.find({former.table_id()});
+  if (rewritten == tables_.end() || !rewritten->second.has_before_rewrite() ||
+      !std::ranges::all_of(former.tablets(), is_kept) || !change_tables(former.creation())) {
     return;
   }
+  const pb::TableRecord source = std::exchange(*rewritten->second.mutable_before_rewrite(), {});
+  rewritten->second.clear_before_rewrite();
+  const TableId table_id = table_ids_.at(former.creation().request().changes(0).table_name());
+  pb::TableRecord& table = tables_.at(table_id);
+  add_lowest_initial_table(table);
+  pb::TableDefinition& definition = *table.mutable_definition();
+  write_schema_version(*definition.mutable_schema(), get_schema_version(source.definition()) + 1);
+  definition.set_min_write_version(get_schema_version(definition));
+  definition.set_change_timestamp(former.creation().timestamp());
+  reject_snapshots_through(definition, former.creation().timestamp());
+  for (const pb::TabletRecord& halves : former.tablets()) {
+    pb::TabletRecord& parent = tablets_.at({halves.tablet_id()});
+    parent.clear_keeper_ids();
+    parent.add_keeper_ids(halves.membership().members(0).server_id());
+    parent.set_first_successor_id(std::exchange(next_id_, next_id_ + 2));
+    for (const TabletId successor_id : list_successor_ids(parent)) {
+      pb::TabletRecord& successor = tablets_[successor_id] = halves;
+      successor.set_tablet_id(successor_id.value);
+      successor.set_table_id(table_id.value);
+    }
+  }
+  for (auto [range, source_range] : std::views::zip(*table.mutable_ranges(), source.ranges())) {
+    clear_adopting_range(table, range);
+    *range.mutable_tablets() = source_range.tablets();
+    for (const TabletId parent_id : list_tablet_ids(source_range))
+      replace_split_tablet(range, parent_id, {tablets_.at(parent_id).first_successor_id()});
+  }
+}
+
+void Catalog::skip_staged_replacements() {
+  if (!is_feature_enabled(Feature::kTabletAdoption)) return;
   std::erase_if(staged_table_ids_, [this](TableId table_id) {
     const pb::TableRecord& table = tables_.at(table_id);
     if (table.definition().original_table_id() == 0 && table.truncated_table_id() == 0)

@@ -137,7 +137,15 @@ void Catalog::abandon_servers(const pb::CatalogEntry::AbandonServers& entry) {
     mark_abandoned(server->second);
     fence_server(server->second);
   }
+  if (entry.accepts_resends()) {
+    for (pb::TableRecord& table : tables_ | std::views::values) {
+      if (table.has_removed_producers()) table.mutable_removed_producers()->clear_lost_tablets();
+    }
+  }
   undrained_tablet_ids_.insert_range(entry.undrained_tablet_ids());
+  for (const uint64_t tablet_id : entry.undrained_tablet_ids())
+    record_lost_producers({tablet_id}, entry.timestamp());
+  for (const auto& former : entry.former_tables()) restore_former_table(former);
   for (const uint64_t server_id : entry.lost_server_ids()) {
     if (servers_.contains({server_id})) declare_server_lost(servers_.at({server_id}));
   }
@@ -181,6 +189,13 @@ void Catalog::fence_lost_servers() {
   }
 }
 
+void Catalog::fence_all_servers() {
+  if (!is_feature_enabled(Feature::kTabletAdoption)) return;
+  pb::FenceRecord addition;
+  addition.set_min_registration_epoch(get_fence().epoch() + 1);
+  extend_fence(addition);
+}
+
 void Catalog::extend_fence(const pb::FenceRecord& addition) {
   pb::FenceRecord& fence = *timestamp_record_.mutable_fence();
   if (fence.epoch() == 0) return;
@@ -190,13 +205,15 @@ void Catalog::extend_fence(const pb::FenceRecord& addition) {
 
 void Catalog::update_fence(const pb::CatalogEntry::UpdateFence& update) {
   if (!includes_fence_record(get_fence(), update.addition())) {
-    if (update.addition().epoch() > get_fence().epoch()) {
+    const bool has_lost_recovery = update.addition().epoch() > get_fence().epoch();
+    if (has_lost_recovery) {
       // The lost changes include a recovery, which has skipped as many IDs as epochs.
       skip_ids(update.addition().epoch() - get_fence().epoch() + kMaxTabletsPerCluster);
     }
     extend_fence(update.addition());
     // They may have registered in a lost epoch.
     fence_lost_servers();
+    if (has_lost_recovery) fence_all_servers();
     gateways_.set_eviction_count(
         std::max(gateways_.eviction_count() + 1, get_fence().gateway_fence()) - 1);
   }

@@ -491,5 +491,30 @@ TEST_F(CatalogTest, keeps_its_invariants_under_mutated_requests) {
   }
 }
 
+TEST_F(CatalogTest, recoveries_add_their_records_only_from_cluster_version_6_on) {
+  for (const ClusterVersion version : {ClusterVersion{5}, ClusterVersion{6}}) {
+    catalog_ = Catalog(Catalog::make_initial_state(ClusterId{1}, version));
+    ASSERT_FALSE(apply_changes({make_creation("events")}));
+    const uint64_t tablet_id = get_table("events").ranges(0).first_tablet_id();
+    pb::TableChange truncation = make_change("events");
+    truncation.mutable_truncate_table();
+    ASSERT_FALSE(apply_changes({truncation}));
+    std::vector<pb::CatalogEntry> entries(4);
+    entries[0].mutable_update_cluster()->set_preceding_timestamp_tablet_id(0);
+    pb::UpdateConsumerRequest& update = *entries[1].mutable_update_consumer();
+    update.set_table_id(get_table("events").definition().table_id());
+    update.mutable_consumer()->set_name("warehouse");
+    update.mutable_consumer()->set_revision(1);
+    update.mutable_consumer()->set_retention_ms(1000);
+    entries[2].set_record_recovery(true);
+    entries[3].mutable_abandon_servers()->add_undrained_tablet_ids(tablet_id);
+    for (const pb::CatalogEntry& entry : entries) ASSERT_FALSE(apply_entry(entry));
+    EXPECT_EQ(get_table("events").consumers().consumers(0).is_invalidated(), version == 6);
+    EXPECT_EQ(get_table("events").has_removed_producers(), version == 6);
+    EXPECT_EQ(catalog_.get_tablets().at({tablet_id}).has_dropped_range(), version == 6);
+    EXPECT_EQ(catalog_.get_fence().min_registration_epoch() != 0, version == 6);
+  }
+}
+
 }  // namespace
 }  // namespace nyala

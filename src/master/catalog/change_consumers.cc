@@ -39,7 +39,9 @@ Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerReq
   }
   RETURN_IF_ERROR(validate_consumer(consumer));
   if (exists) {
+    const bool is_invalidated = stored->is_invalidated();
     *stored = consumer;
+    stored->set_is_invalidated(is_invalidated);
     return {};
   }
   if (std::cmp_greater_equal(consumers.size(), kMaxConsumerCount)) {
@@ -50,6 +52,13 @@ Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerReq
   *consumers.Add() = consumer;
   std::ranges::sort(consumers, {}, &pb::ChangeConsumer::name);
   return {};
+}
+
+void invalidate_consumers(pb::TableRecord& table) {
+  if (!table.has_consumers()) return;
+  for (pb::ChangeConsumer& consumer : *table.mutable_consumers()->mutable_consumers()) {
+    consumer.set_is_invalidated(true);
+  }
 }
 
 }  // namespace nyala

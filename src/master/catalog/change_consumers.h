@@ -2,11 +2,14 @@
 #pragma once
 
 #include "common/result.h"
+#include "master/catalog/catalog.pb.h"
 #include "protocol/change_consumer.pb.h"
 
 namespace nyala {
 
 /// Applies `request` to the consumers of its table. Errors: kInvalidArgument, kLimitExceeded.
 Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerRequest& request);
+
+void invalidate_consumers(pb::TableRecord& table);
 
 }  // namespace nyala

@@ -42,8 +42,9 @@ void ProducerService::save_producers(const pb::SaveRemovedProducersRequest& requ
 
 void ProducerService::get_producer(const pb::GetRemovedProducerRequest& request,
                                    Reply<pb::GetRemovedProducerResponse> reply) {
-  pb::GetRemovedProducerResponse response = find_removed_producer(replica_.get_catalog(), request);
   const ClusterView& view = coordinator_.get_view();
+  pb::GetRemovedProducerResponse response =
+      find_removed_producer(replica_.get_catalog(), request, view.get_timestamp());
   const auto& servers = replica_.get_catalog().get_servers();
   for (pb::RemovedTablet& tablet : *response.mutable_tablets()) {
     std::vector<Address> recent_addresses;

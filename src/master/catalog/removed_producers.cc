@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/catalog/table_change.h"
+#include "protocol/tserver_protocol.h"
 
 namespace nyala {
 namespace {
@@ -14,6 +15,10 @@ constexpr int kMaxTabletCount = 100'000;
 
 bool is_expired(const auto& record, const pb::RemovedProducers& removed) {
   return removed.elapsed_seconds() > record.saved_seconds() + kRecordLifetime.count();
+}
+
+bool may_get_resends(const pb::RemovedTablet& lost, Timestamp now) {
+  return now <= add_duration({lost.timestamp()}, kRestartableClientWindow);
 }
 
 void advance_clock(pb::RemovedProducers& removed, Timestamp now) {
@@ -51,6 +56,28 @@ void add_removed_tablet(pb::RemovedProducers& removed,
   while (tablets.size() > kMaxTabletCount || is_expired(tablets[0], removed)) {
     removed.set_unlisted_timestamp(std::max(removed.unlisted_timestamp(), tablets[0].timestamp()));
     tablets.erase(tablets.begin());
+  }
+}
+
+void describe_saved_records(const pb::RemovedProducers& removed,
+                            const pb::GetRemovedProducerRequest& request,
+                            pb::GetRemovedProducerResponse& response) {
+  const auto producers = std::ranges::equal_range(removed.producers(), request.client_id(), {},
+                                                  &pb::RemovedProducer::client_id);
+  if (producers.empty()) return;
+  const pb::RemovedProducer& producer = producers.front();
+  response.set_highest_sequence(producer.highest_sequence());
+  if (request.sequence() == 0 || request.sequence() > producer.highest_sequence()) return;
+  response.set_is_incomplete(
+      producer.first_timestamp() <= removed.unlisted_timestamp() &&
+      (removed.tablets().empty() || request.min_tablet_id() < removed.tablets(0).tablet_id()));
+  for (const pb::RemovedTablet& tablet : removed.tablets()) {
+    if (tablet.bucket() != request.bucket() || tablet.tablet_id() < request.min_tablet_id() ||
+        tablet.timestamp() < producer.first_timestamp() ||
+        tablet.timestamp() > producer.timestamp()) {
+      continue;
+    }
+    *response.add_tablets() = tablet;
   }
 }
 
@@ -98,10 +125,33 @@ void add_removed_producers(pb::RemovedProducers& removed,
   producers.erase(expired.begin(), expired.end());
 }
 
-bool overlaps_removed_range(const pb::RemovedProducers& removed, const pb::RangeBounds& bounds) {
-  return std::ranges::any_of(removed.ranges(), [&](const pb::RemovedProducers::Range& range) {
-    return !is_range_below(range.bounds(), bounds) && !is_range_below(bounds, range.bounds());
+void add_lost_tablet(pb::RemovedProducers& removed, const pb::TabletRecord& tablet, Timestamp now) {
+  if (find_removed_tablet(removed, {tablet.tablet_id()}) != nullptr) return;
+  auto& tablets = *removed.mutable_lost_tablets();
+  pb::RemovedTablet added;
+  added.set_tablet_id(tablet.tablet_id());
+  *added.mutable_range() = tablet.dropped_range();
+  added.set_timestamp(now.value);
+  const auto replaced = std::ranges::remove_if(tablets, [&](const pb::RemovedTablet& lost) {
+    return !may_get_resends(lost, now) || (lost.tablet_id() <= added.tablet_id() &&
+                                           lost.range().lower() == added.range().lower() &&
+                                           lost.range().upper() == added.range().upper());
   });
+  tablets.erase(replaced.begin(), replaced.end());
+  tablets.Add(std::move(added));
+}
+
+bool has_lost_records(const pb::RemovedProducers& removed, Timestamp now) {
+  return std::ranges::any_of(removed.lost_tablets(),
+                             [&](const auto& lost) { return may_get_resends(lost, now); });
+}
+
+bool overlaps_removed_range(const pb::RemovedProducers& removed, const pb::RangeBounds& bounds) {
+  const auto overlaps = [&](const pb::RangeBounds& other) {
+    return !is_range_below(other, bounds) && !is_range_below(bounds, other);
+  };
+  return std::ranges::any_of(removed.ranges(), overlaps, &pb::RemovedProducers::Range::bounds) ||
+         std::ranges::any_of(removed.lost_tablets(), overlaps, &pb::RemovedTablet::range);
 }
 
 const pb::RemovedTablet* find_removed_tablet(const pb::RemovedProducers& removed,
@@ -112,7 +162,8 @@ const pb::RemovedTablet* find_removed_tablet(const pb::RemovedProducers& removed
 }
 
 pb::GetRemovedProducerResponse find_removed_producer(const Catalog& catalog,
-                                                     const pb::GetRemovedProducerRequest& request) {
+                                                     const pb::GetRemovedProducerRequest& request,
+                                                     Timestamp now) {
   pb::GetRemovedProducerResponse response;
   const auto table = catalog.find_table({request.table_id()}, {});
   const TabletId attempted_id{request.attempted_tablet_id()};
@@ -122,23 +173,17 @@ pb::GetRemovedProducerResponse find_removed_producer(const Catalog& catalog,
     return response;
   }
   const pb::RemovedProducers& removed = (*table)->removed_producers();
-  const auto producers = std::ranges::equal_range(removed.producers(), request.client_id(), {},
-                                                  &pb::RemovedProducer::client_id);
-  if (producers.empty()) return response;
-  const pb::RemovedProducer& producer = producers.front();
-  response.set_highest_sequence(producer.highest_sequence());
-  if (request.sequence() == 0 || request.sequence() > producer.highest_sequence()) return response;
-  response.set_is_incomplete(
-      producer.first_timestamp() <= removed.unlisted_timestamp() &&
-      (removed.tablets().empty() || request.min_tablet_id() < removed.tablets(0).tablet_id()));
-  for (const pb::RemovedTablet& tablet : removed.tablets()) {
-    if (tablet.bucket() != request.bucket() || tablet.tablet_id() < request.min_tablet_id() ||
-        tablet.timestamp() < producer.first_timestamp() ||
-        tablet.timestamp() > producer.timestamp()) {
-      continue;
-    }
-    *response.add_tablets() = tablet;
+  describe_saved_records(removed, request, response);
+  // A binding applies no row.
+  if (request.is_binding()) return response;
+  for (const pb::RemovedTablet& lost : removed.lost_tablets()) {
+    if (!may_get_resends(lost, now)) continue;
+    response.set_highest_sequence(UINT64_MAX);
+    // No server has its archive, so the outcome of the rows in its range is unknown.
+    if (request.sequence() != 0 && lost.tablet_id() >= request.min_tablet_id())
+      *response.add_tablets() = lost;
   }
+  std::ranges::sort(*response.mutable_tablets(), {}, &pb::RemovedTablet::tablet_id);
   return response;
 }
 

@@ -10,11 +10,16 @@ namespace nyala {
 /// Also removes the records that have expired by the request's timestamp.
 void add_removed_producers(pb::RemovedProducers& removed,
                            const pb::SaveRemovedProducersRequest& request);
+/// For a dropped tablet that is deleted without its records. Any write of any producer to its range
+/// may then be a resend, until kRestartableClientWindow has passed.
+void add_lost_tablet(pb::RemovedProducers& removed, const pb::TabletRecord& tablet, Timestamp now);
+bool has_lost_records(const pb::RemovedProducers& removed, Timestamp now);
 bool overlaps_removed_range(const pb::RemovedProducers& removed, const pb::RangeBounds& bounds);
 /// Returns null if the tablet has not been saved.
 const pb::RemovedTablet* find_removed_tablet(const pb::RemovedProducers& removed,
                                              TabletId tablet_id);
 pb::GetRemovedProducerResponse find_removed_producer(const Catalog& catalog,
-                                                     const pb::GetRemovedProducerRequest& request);
+                                                     const pb::GetRemovedProducerRequest& request,
+                                                     Timestamp now);
 
 }  // namespace nyala

@@ -267,6 +267,7 @@ Result<pb::TableRecord> make_table_record(const std::string& name, const pb::Cre
   definition.set_schema(encode_schema(schema));
   *definition.mutable_partition_schema() = convert_to_message(partition_schema);
   RETURN_IF_ERROR(set_replication_factor(definition, request.replication_factor()));
+  if (request.has_sql_rules()) *definition.mutable_sql_rules() = request.sql_rules();
   definition.set_max_column_id(request.max_column_id());
   definition.set_has_default_tablet_count(request.has_default_tablet_count());
   definition.set_is_small(request.is_small());
@@ -304,6 +305,7 @@ Result<void> alter_table_record(pb::TableRecord& table, Schema& schema,
     definition.set_min_write_version(schema.version);
   if (change.has_truncate_table() || change.has_drop_range()) {
     reject_snapshots_through(definition, timestamp);
+    table.clear_before_rewrite();
   }
   return {};
 }
@@ -311,6 +313,7 @@ Result<void> alter_table_record(pb::TableRecord& table, Schema& schema,
 pb::TableRecord make_staged_record(const pb::TableRecord& table, uint64_t& next_id) {
   pb::TableRecord staged = table;
   staged.clear_before_range_drop();
+  staged.clear_before_rewrite();
   pb::TableDefinition& definition = *staged.mutable_definition();
   definition.set_table_id(next_id++);
   definition.set_is_staged(true);

@@ -15,4 +15,9 @@ void inherit_removed_producers(const pb::TableRecord& old_table, pb::TableRecord
 /// Adds the producers of a closed tablet of `table`, or of a table that `table` has replaced.
 void save_closed_producers(pb::TableRecord& table, const pb::SaveRemovedProducersRequest& request);
 
+/// Sets pb::TableRecord::before_rewrite.
+void record_former_table(const pb::TableRecord& old_table, pb::TableRecord& new_table);
+/// True if pb::TableRecord::before_rewrite lists `tablet_id`.
+bool is_former_tablet(const pb::TableRecord& table, TabletId tablet_id);
+
 }  // namespace nyala

@@ -264,6 +264,7 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
     }
     choose_range_tablet_count(replica_.get_catalog(), coordinator_, change);
     if (!change.has_create_table()) continue;
+    change.mutable_create_table()->clear_sql_rules();
     change.mutable_create_table()->set_has_original_table(
         change.create_table().is_rewrite() &&
         coordinator_.get_environment().get_version_gate().is_feature_enabled(
@@ -456,6 +457,7 @@ void TableService::locate_tablets(const pb::LocateTabletsRequest& request,
   const auto& tablets = replica_.get_catalog().get_tablets();
   pb::LocateTabletsResponse response;
   const auto add_location = [&](const pb::TabletRecord& tablet) {
+    if (!tablet.keeper_ids().empty()) return;
     pb::TabletLocation& location = *response.add_tablets();
     location.set_tablet_id(tablet.tablet_id());
     *location.mutable_replicas() = tablet.membership().members();

@@ -253,7 +253,7 @@ void ServerService::register_server(const pb::RegisterServerRequest& request,
       for (const auto& [other_id, other] : replica_.get_catalog().get_servers()) {
         if (other.is_replaced()) coordinator_.get_view().mark_server_unresponsive(other_id);
       }
-      const std::vector<pb::IdRange> ranges = replica_.get_catalog().list_retired_ids();
+      const std::vector<pb::IdRange> ranges = replica_.get_catalog().list_retired_ids(server_id);
       response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
     }
     response.set_is_disk_stale(!applied);
@@ -302,9 +302,11 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
   response.set_can_remove_suspect_data(coordinator_.is_fully_replicated() &&
                                        view.get_stable_duration() >
                                            coordinator_.get_options().liveness_timeout * 2);
-  response.set_retired_id_count(catalog.count_retired_ids());
+  response.set_retired_id_count(catalog.count_retired_ids(server_id));
   if (request.retired_id_count() != response.retired_id_count()) {
-    const std::vector<pb::IdRange>& ranges = coordinator_.get_retired_ids();
+    const bool keeps_tablets = response.retired_id_count() != catalog.count_retired_ids();
+    const std::vector<pb::IdRange> ranges =
+        keeps_tablets ? catalog.list_retired_ids(server_id) : coordinator_.get_retired_ids();
     response.mutable_retired_ids()->Add(ranges.begin(), ranges.end());
   }
   response.mutable_relay_addresses()->Add(coordinator_.get_relay_addresses().begin(),
@@ -386,8 +388,7 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
 
 void ServerService::process_gateway_report(const pb::ReportGatewayRequest& request,
                                            Reply<pb::ReportGatewayResponse> reply) {
-  coordinator_.get_view().apply_gateway_report(request.address(), request.open_scans());
-  version_service_.record_gateway_version(request.address(), request.version());
+  coordinator_.get_view().apply_gateway_report(request);
   reply(statements_.apply_report(coordinator_.get_view(), request));
 }
 
@@ -450,8 +451,14 @@ void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
   }
   RecoveryPlan plan = plan_recovery(catalog, coordinator_.get_view(), coordinator_.get_options(),
                                     coordinator_.get_reconciler_state().can_adopt_tablets);
-  if (!request.accepts_data_loss() || plan.abandonment.ByteSizeLong() == 0)
-    return reply(plan.description);
+  if (!request.accepts_data_loss()) {
+    plan.abandonment.Clear();
+    plan.commands.clear();
+  }
+  plan.abandonment.set_accepts_resends(request.accepts_resends() &&
+                                       !plan.description.lost_record_tables().empty());
+  if (plan.abandonment.ByteSizeLong() == 0) return reply(plan.description);
+  plan.abandonment.set_timestamp(coordinator_.get_view().get_timestamp().value);
   for (const auto& [tablet_id, command] : plan.commands)
     coordinator_.get_view().forget_membership(tablet_id);
   pb::CatalogEntry entry;

@@ -63,18 +63,21 @@ class SkippedTabletPlanner {
   void plan_table(const pb::TableRecord& table, const std::vector<TabletId>& descendant_ids,
                   std::vector<TabletId>& tablet_ids) {
     const TableId table_id{table.definition().table_id()};
-    bool is_replaced =
+    const bool are_descendants_removed =
         std::ranges::all_of(descendant_ids, [this](TabletId id) { return is_tablet_removed(id); });
     TabletId min_listed_id{UINT64_MAX};
     // A tablet without a description may be closed.
     bool is_open = true;
+    std::vector<bool> is_range_removed;
     for (const pb::RangeRecord& range : table.ranges()) {
       min_listed_id = std::min(min_listed_id, TabletId{range.first_tablet_id()});
+      bool is_removed = true;
       for (const TabletId listed_id : list_tablet_ids(range)) {
         is_complete_ &= request_description(listed_id);
         is_open &= is_tablet_open(view_.get_tablet(listed_id));
-        is_replaced &= is_tablet_removed(listed_id);
+        is_removed &= is_tablet_removed(listed_id);
       }
+      is_range_removed.push_back(is_removed);
     }
     // The rows of a tablet that precedes every range have been removed since.
     std::erase_if(tablet_ids, [&](TabletId tablet_id) {
@@ -82,8 +85,9 @@ class SkippedTabletPlanner {
       remove_tablet(tablet_id, table_id);
       return true;
     });
-    if (!is_replaced || !is_complete_ || catalog_.has_unfenced_tablets(table_id)) return;
-    auto adoption = plan_table_adoption(view_, table, tablet_ids);
+    if (!are_descendants_removed || !is_complete_ || catalog_.has_unfenced_tablets(table_id))
+      return;
+    auto adoption = plan_table_adoption(catalog_, view_, table, is_range_removed, tablet_ids);
     if (adoption && is_committed(*adoption))
       *plan_.update.add_adopted_tables() = *std::move(adoption);
   }

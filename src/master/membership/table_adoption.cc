@@ -4,6 +4,7 @@
 
 #include "master/catalog/table_change.h"
 #include "protocol/master_conversion.h"
+#include "protocol/sql_rules_message.h"
 
 namespace nyala {
 namespace {
@@ -47,9 +48,57 @@ std::optional<Schema> revert_schema(const Schema& stored, Schema previous) {
   return previous;
 }
 
-pb::CatalogEntry::ChangeTables make_creation(const pb::TableRecord& table,
-                                             const pb::TableDefinition& stored, TabletId first_id,
-                                             const TableTablets& tablets) {
+const pb::SqlRules::Check* find_type_rule(const pb::SqlRules& rules, uint32_t column_id) {
+  const auto rule = std::ranges::find_if(rules.checks(), [&](const pb::SqlRules::Check& check) {
+    return !check.column_type().empty() && std::ranges::contains(check.column_ids(), column_id);
+  });
+  return rule != rules.checks().end() ? &*rule : nullptr;
+}
+
+/// True if each stored value of `column` has the same meaning under both rules.
+bool has_same_sql_type(const ColumnSchema& column, const pb::SqlRules& left,
+                       const pb::SqlRules& right) {
+  const auto encode_rule = [&](const pb::SqlRules& rules) {
+    const pb::SqlRules::Check* found = find_type_rule(rules, column.id.value);
+    pb::SqlRules::Check rule = found != nullptr ? *found : pb::SqlRules::Check();
+    // It has the name of the column.
+    rule.clear_name();
+    return rule.SerializeAsString();
+  };
+  return get_type_sql(column, left) == get_type_sql(column, right) &&
+         encode_rule(left) == encode_rule(right);
+}
+
+/// Replaces the user-defined types that the catalog lacks by their base types, and such an enum
+/// type by text. An enum type with a renamed value stays, because only its rule has that label.
+pb::SqlRules remove_missing_types(const Catalog& catalog, const pb::SqlRules& stored) {
+  pb::SqlRules rules = select_column_types(stored);
+  const auto is_known = [&](const std::string& signature) {
+    return std::ranges::binary_search(catalog.get_sql_objects().type_signatures(), signature);
+  };
+  const auto is_renamed = [](const pb::SqlRules::EnumValue& value) {
+    return value.label() != value.stored_text();
+  };
+  rules.clear_details();
+  for (const pb::SqlRules::Details::UserType& type : stored.details().user_types()) {
+    const pb::SqlRules::Check* rule = find_type_rule(rules, type.column_id());
+    if (std::ranges::all_of(type.signatures(), is_known) ||
+        (rule != nullptr && std::ranges::any_of(rule->enum_values(), is_renamed))) {
+      *rules.mutable_details()->add_user_types() = type;
+    } else if (rule != nullptr && rule->column_type().starts_with("enum")) {
+      auto& checks = *rules.mutable_checks();
+      checks.erase(std::ranges::find(checks, rule, [](const auto& check) { return &check; }));
+    }
+  }
+  return rules;
+}
+
+}  // namespace
+
+pb::CatalogEntry::ChangeTables make_recovered_table(const Catalog& catalog,
+                                                    const pb::TableRecord& table,
+                                                    const pb::TableDefinition& stored,
+                                                    TabletId first_id) {
   pb::CatalogEntry::ChangeTables creation;
   const std::string name = fmt::format("recovered_{}", first_id);
   creation.mutable_request()->set_request_id(hash_bytes(name) | 1);
@@ -58,15 +107,14 @@ pb::CatalogEntry::ChangeTables make_creation(const pb::TableRecord& table,
   pb::CreateTable& request = *change.mutable_create_table();
   request.set_schema(stored.schema());
   *request.mutable_partition_schema() = stored.partition_schema();
+  *request.mutable_sql_rules() = remove_missing_types(catalog, stored.sql_rules());
+  request.set_max_column_id(stored.max_column_id());
   request.set_history_window_ms(table.definition().history_window_ms());
   request.set_replication_factor(table.definition().replication_factor());
   if (!stored.partition_schema().has_range_key_index()) return creation;
-  for (const auto& [lower, upper] : tablets | std::views::keys)
-    *request.add_ranges() = convert_to_message(KeyRange{lower, upper});
+  for (const pb::RangeRecord& range : table.ranges()) *request.add_ranges() = range.bounds();
   return creation;
 }
-
-}  // namespace
 
 pb::TabletRecord make_reported_record(const ClusterView& view, TabletId tablet_id) {
   pb::TabletRecord record;
@@ -77,7 +125,8 @@ pb::TabletRecord make_reported_record(const ClusterView& view, TabletId tablet_i
 }
 
 std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
-    const ClusterView& view, const pb::TableRecord& table, std::span<const TabletId> tablet_ids) {
+    const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
+    const std::vector<bool>& is_range_removed, std::span<const TabletId> tablet_ids) {
   // The commit of a later table would have closed the earlier ones.
   const pb::TableDefinition* stored = nullptr;
   const auto get_order = [](const pb::TableDefinition& definition) {
@@ -109,15 +158,23 @@ std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
   adoption.set_table_id(table.definition().table_id());
   adoption.set_expected_version(get_schema_version(table.definition()));
   adoption.set_bucket_count(stored->partition_schema().bucket_count());
-  for (const RangeTablets& range_tablets : tablets | std::views::values) {
+  const bool is_rewrite = stored->table_id() != table.definition().table_id();
+  for (const auto& [range_tablets, is_removed] :
+       std::views::zip(tablets | std::views::values, is_range_removed)) {
     pb::RangeRecord& range = *adoption.add_ranges();
-    for (uint32_t bucket = 0; bucket < adoption.bucket_count(); ++bucket) {
-      if (!add_covering_tablets(view, range_tablets, bucket, {}, range)) return std::nullopt;
+    const auto add_bucket = [&](uint32_t bucket) {
+      return add_covering_tablets(view, range_tablets, bucket, {}, range);
+    };
+    if (!is_removed ||
+        !std::ranges::all_of(std::views::iota(0U, adoption.bucket_count()), add_bucket) ||
+        std::cmp_not_equal(range.tablets_size(), range_tablets.size())) {
+      if (is_rewrite) return std::nullopt;
+      range.clear_tablets();
     }
-    if (std::cmp_not_equal(range.tablets_size(), range_tablets.size())) return std::nullopt;
     for (const TabletId tablet_id : list_tablet_ids(range))
       *adoption.add_tablets() = make_reported_record(view, tablet_id);
   }
+  if (adoption.tablets().empty()) return std::nullopt;
 
   const Result<Schema> stored_schema = decode_schema(stored->schema());
   const Result<Schema> previous_schema = decode_schema(table.definition().schema());
@@ -125,11 +182,22 @@ std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
   pb::PartitionSchema partition_schema = table.definition().partition_schema();
   partition_schema.set_bucket_count(adoption.bucket_count());
   std::optional<Schema> schema = revert_schema(*stored_schema, *previous_schema);
-  if (!schema ||
+  const auto keeps_sql_type = [&](const ColumnSchema& column) {
+    return has_same_sql_type(column, table.definition().sql_rules(), stored->sql_rules());
+  };
+  const bool is_partial = std::ranges::any_of(
+      adoption.ranges(), [](const pb::RangeRecord& range) { return range.tablets().empty(); });
+  if (!schema || (is_rewrite && !std::ranges::all_of(schema->columns, keeps_sql_type)) ||
       partition_schema.SerializeAsString() != stored->partition_schema().SerializeAsString()) {
+    if (is_partial) return std::nullopt;
     schema = *stored_schema;
     *adoption.mutable_creation() =
-        make_creation(table, *stored, {adoption.tablets(0).tablet_id()}, tablets);
+        make_recovered_table(catalog, table, *stored, {adoption.tablets(0).tablet_id()});
+  } else if (is_partial) {
+    // The other ranges have the table's defaults and bucket count.
+    if (adoption.bucket_count() != table.definition().partition_schema().bucket_count())
+      return std::nullopt;
+    schema = *previous_schema;
   }
   schema->version = std::max(stored_schema->version, previous_schema->version) + 1;
   adoption.set_schema(encode_schema(*schema));

@@ -9,11 +9,20 @@
 
 namespace nyala {
 
-/// Requires that DDL has removed every tablet of `table`. `tablet_ids` are described tablets of the
-/// table or of its rewrites. Returns nothing until the open ones cover every range of the table.
-/// If their columns cannot serve as the table's, they become the new table `recovered_ID`.
+/// DDL has removed every tablet of the ranges of `table` that have `is_range_removed`. `tablet_ids`
+/// are described tablets of the table or of its rewrites. Those of a truncation replace each such
+/// range that their open ones cover, and those of a rewrite must cover all ranges. If the columns
+/// of a rewrite cannot serve as the table's, its tablets become the new table `recovered_ID`.
 std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
-    const ClusterView& view, const pb::TableRecord& table, std::span<const TabletId> tablet_ids);
+    const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
+    const std::vector<bool>& is_range_removed, std::span<const TabletId> tablet_ids);
+
+/// Returns the creation of the table `recovered_ID`, for `first_id`. It has the columns of
+/// `stored`, and the ranges and options of `table`.
+pb::CatalogEntry::ChangeTables make_recovered_table(const Catalog& catalog,
+                                                    const pb::TableRecord& table,
+                                                    const pb::TableDefinition& stored,
+                                                    TabletId first_id);
 
 /// True if the tablet's leader has described it as open.
 inline bool is_tablet_open(const TabletView& tablet) {

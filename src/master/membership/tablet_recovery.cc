@@ -4,6 +4,8 @@
 #include <set>
 #include <tuple>
 
+#include "master/catalog/removed_producers.h"
+#include "master/membership/former_tablets.h"
 #include "master/membership/skipped_tablets.h"
 #include "master/placement/timestamp_placement.h"
 #include "master/split/split_planner.h"
@@ -48,8 +50,12 @@ class RecoveryPlanner {
 
   RecoveryPlan make_plan() && {
     for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) plan_tablet(tablet);
-    for (const pb::TableRecord& table : catalog_.get_tables() | std::views::values)
+    for (const auto& [table_id, table] : catalog_.get_tables()) {
       plan_unreported_tablets(table);
+      if (lost_table_ids_.contains(table_id)) plan_table_before_rewrite(table);
+      if (has_lost_records(table.removed_producers(), view_.get_timestamp()))
+        plan_.description.add_lost_record_tables(table.definition().name());
+    }
     plan_timestamp_tablet();
     plan_.abandonment.mutable_server_ids()->Add(abandoned_ids_.begin(), abandoned_ids_.end());
     for (const pb::Member& member : unknown_servers_) {
@@ -129,6 +135,7 @@ class RecoveryPlanner {
       return;
     }
     entry.set_table_name(catalog_.get_tables().at({tablet.table_id()}).definition().name());
+    lost_table_ids_.insert({tablet.table_id()});
     const auto awaited = std::ranges::find_if(voters, [&](const ServerLoad* voter) {
       if (!voter->is_live) return !voter->has_failed;
       const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
@@ -182,28 +189,32 @@ class RecoveryPlanner {
     if (!can_adopt_tablets_ || found == parents_.end()) return;
     const pb::TabletRecord& parent = *found->second;
     const TabletView& parent_view = view_.get_tablet({parent.tablet_id()});
-    const auto can_create = [&](ServerId server_id, TabletId successor_id) {
-      const pb::Member* member =
-          find_member(catalog_.get_tablets().at(successor_id).membership(), server_id);
-      const ReplicaView* replica = view_.get_tablet(successor_id).find_replica(server_id);
-      return member != nullptr && !member->is_learner() &&
-             (replica == nullptr || !replica->membership_index);
-    };
     const ReplicaView* survivor = find_survivor(view_, parent_view, parent.membership());
-    if (survivor == nullptr || !can_create(survivor->server_id, {successor.tablet_id()})) return;
-    const bool needs_restart =
-        survivor->split_state != pb::SPLIT_STATE_SPLIT && view_.find_leader(parent_view) == nullptr;
-    // The parent serves until it has split again, which it must not beside a running successor.
-    if (needs_restart && !std::ranges::all_of(list_successor_ids(parent), [&](TabletId id) {
-          return is_tablet_lost(id) && can_create(survivor->server_id, id);
-        })) {
+    if (survivor == nullptr || !is_tablet_lost({successor.tablet_id()})) return;
+    const pb::Member* member = find_member(successor.membership(), survivor->server_id);
+    const ReplicaView* replica =
+        view_.get_tablet({successor.tablet_id()}).find_replica(survivor->server_id);
+    if (member == nullptr || member->is_learner() ||
+        (replica != nullptr && replica->membership_index))
       return;
-    }
     entry.set_survivor_address(load_.get_server(survivor->server_id).record->address());
     abandon_failed_voters(successor);
-    if (!needs_restart || plan_.commands.contains({parent.tablet_id()})) return;
+    if (survivor->split_state == pb::SPLIT_STATE_SPLIT ||
+        view_.find_leader(parent_view) != nullptr ||
+        plan_.commands.contains({parent.tablet_id()})) {
+      return;
+    }
     abandon_failed_voters(parent);
-    plan_restart(parent, *survivor);
+    plan_restart(parent, *survivor, kParentRecoveryEpoch);
+  }
+
+  void plan_table_before_rewrite(const pb::TableRecord& table) {
+    auto former = plan_former_table(catalog_, view_, table);
+    if (!former) return;
+    pb::RecoverTabletsResponse::FormerTable& entry = *plan_.description.add_former_tables();
+    entry.set_table_name(table.definition().name());
+    entry.set_recovered_name(former->creation().request().changes(0).table_name());
+    *plan_.abandonment.add_former_tables() = *std::move(former);
   }
 
   /// The tablets get new IDs. The fence stops their former groups, if those exist.
@@ -228,7 +239,8 @@ class RecoveryPlanner {
     }
   }
 
-  void plan_restart(const pb::TabletRecord& tablet, const ReplicaView& survivor) {
+  void plan_restart(const pb::TabletRecord& tablet, const ReplicaView& survivor,
+                    uint64_t min_recovery_epoch = 0) {
     pb::TabletRecord& reset = *plan_.abandonment.add_tablets();
     reset.set_tablet_id(tablet.tablet_id());
     reset.mutable_membership()->set_index(survivor.last_index.value);
@@ -237,14 +249,16 @@ class RecoveryPlanner {
     planned.command.set_tablet_id(tablet.tablet_id());
     planned.command.mutable_force_single_voter()->set_expected_index(
         survivor.membership_index.value_or(LogIndex{}).value);
+    planned.command.mutable_force_single_voter()->set_min_recovery_epoch(min_recovery_epoch);
     // Only recovered masters can have missed so many changes that the group has a majority without
     // the abandoned servers.
     if (catalog_.get_recovery_count() == 0) return;
     const auto& known = get_tablet_fence(catalog_.get_fence(), {tablet.tablet_id()});
     pb::FenceRecord::Tablet fence;
     fence.set_tablet_id(tablet.tablet_id());
-    fence.set_recovery_epoch(std::max({reset.recovery_epoch() + 1, known.recovery_epoch(),
-                                       catalog_.get_recovery_count() * kEpochsPerMasterRecovery}));
+    fence.set_recovery_epoch(
+        std::max({reset.recovery_epoch() + 1, known.recovery_epoch(), min_recovery_epoch,
+                  catalog_.get_recovery_count() * kEpochsPerMasterRecovery}));
     planned.command.mutable_force_single_voter()->set_min_recovery_epoch(fence.recovery_epoch());
     for (const pb::Member& member : tablet.membership().members()) {
       if (!load_.get_server({member.server_id()}).has_failed)
@@ -305,6 +319,8 @@ class RecoveryPlanner {
   RecoveryPlan plan_;
   /// By successor: the parents for which has_needed_parent_replica is true.
   std::map<TabletId, const pb::TabletRecord*> parents_;
+  /// The tables with a tablet that has lost its majority.
+  std::set<TableId> lost_table_ids_;
   std::set<uint64_t> abandoned_ids_;
   std::set<ServerId> described_ids_;
   /// The failed members whose registration recovered masters have missed.

@@ -67,14 +67,6 @@ VersionService::VersionService(ServerCore& core, LeaderGate& gate, CatalogReplic
                         &VersionService::finalize_upgrade);
 }
 
-void VersionService::record_gateway_version(const Address& address,
-                                            const pb::ProcessVersion& version) {
-  if (!gateway_versions_.insert_or_assign(address, version).second) return;
-  const auto gateways = coordinator_.get_view().get_gateways();
-  std::erase_if(gateway_versions_,
-                [&](const auto& entry) { return !gateways.contains(entry.first); });
-}
-
 pb::VersionStatus VersionService::describe_catalog() const {
   pb::VersionStatus status;
   status.set_cluster_id(replica_.get_catalog().get_cluster_id().value);
@@ -110,7 +102,7 @@ void VersionService::add_gateways(pb::VersionStatus& status) {
     pb::VersionStatus::Process& process = *status.add_processes();
     process.set_role("gateway");
     process.set_address(address);
-    if (gateway.has_reported) *process.mutable_version() = gateway_versions_[address];
+    if (gateway.has_reported) *process.mutable_version() = gateway.version;
   }
 }
 

@@ -22,9 +22,6 @@ class VersionService {
   VersionService(ServerCore& core, LeaderGate& gate, CatalogReplica& replica,
                  Coordinator& coordinator);
 
-  /// Requires that this master leads, and that its view has the gateway's report.
-  void record_gateway_version(const Address& address, const pb::ProcessVersion& version);
-
  private:
   struct ListedServer {
     std::string_view role;
@@ -51,7 +48,6 @@ class VersionService {
   CatalogReplica& replica_;
   Coordinator& coordinator_;
   RpcClient rpc_client_;
-  std::map<Address, pb::ProcessVersion> gateway_versions_;
 };
 
 }  // namespace nyala

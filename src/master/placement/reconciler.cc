@@ -4,6 +4,7 @@
 
 #include "master/catalog/table_change.h"
 #include "master/console/cluster_report.h"
+#include "master/membership/former_tablets.h"
 #include "master/membership/skipped_tablets.h"
 #include "master/placement/membership_planner.h"
 #include "master/placement/membership_steps.h"
@@ -302,15 +303,26 @@ class ReconciliationPass {
   /// Clients already have the routes of `awaited_table`, so a fence can wait for a transaction that
   /// needs one of its unstarted tablets.
   void send_awaited_table(const pb::TableRecord& table, const pb::TableDefinition& awaited_table) {
-    for (const pb::RangeRecord& range : table.ranges()) {
-      for (const TabletId tablet_id : list_tablet_ids(range)) {
-        const ReplicaView* leader = view_.find_leader(view_.get_tablet(tablet_id));
-        if (leader != nullptr && leader->schema_version < get_schema_version(awaited_table) &&
-            find_lost_versions(table, leader->schema_version) == nullptr) {
-          add_command(leader->server_id, tablet_id, &awaited_table).mutable_alter_schema();
-        }
-      }
-    }
+    const auto send_table = [&](TabletId tablet_id) {
+      const ReplicaView* leader = view_.find_leader(view_.get_tablet(tablet_id));
+      if (leader != nullptr)
+        alter_schema(tablet_id, *leader, table, awaited_table, get_schema_version(awaited_table));
+    };
+    for (const pb::RangeRecord& range : table.ranges())
+      std::ranges::for_each(list_tablet_ids(range), send_table);
+    std::ranges::for_each(list_serving_dropped_tablets(table), send_table);
+  }
+
+  /// A dropped tablet serves reads until its fence.
+  std::vector<TabletId> list_serving_dropped_tablets(const pb::TableRecord& table) const {
+    const uint64_t table_id = table.definition().table_id();
+    if (!catalog_.has_unfenced_tablets({table_id})) return {};
+    return {std::from_range,
+            catalog_.get_dropped_tablet_ids() | std::views::filter([&](TabletId tablet_id) {
+              const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
+              return tablet.table_id() == table_id && !tablet.is_fenced() &&
+                     !tablet.is_closed_by_commit() && !awaits_parent(tablet);
+            })};
   }
 
   /// Returns a version below which every placed tablet is known to reject reads. A change that
@@ -331,16 +343,7 @@ class ReconciliationPass {
         add_tablet(tablet_id, initial_version);
       }
     }
-    const uint64_t table_id = table.definition().table_id();
-    if (!catalog_.has_unfenced_tablets({table_id})) return min_version;
-    // A dropped tablet serves reads until its fence.
-    for (const TabletId tablet_id : catalog_.get_dropped_tablet_ids()) {
-      const pb::TabletRecord& tablet = catalog_.get_tablets().at(tablet_id);
-      if (tablet.table_id() == table_id && !tablet.is_fenced() && !tablet.is_closed_by_commit() &&
-          !awaits_parent(tablet)) {
-        add_tablet(tablet_id, 0);
-      }
-    }
+    for (const TabletId tablet_id : list_serving_dropped_tablets(table)) add_tablet(tablet_id, 0);
     return min_version;
   }
 
@@ -432,23 +435,30 @@ class ReconciliationPass {
         ->set_recovery_epoch(tablet.recovery_epoch());
   }
 
+  /// Sends `table`, which is a definition of `record`, to a leader that is below `schema_version`.
+  void alter_schema(TabletId tablet_id, const ReplicaView& leader, const pb::TableRecord& record,
+                    const pb::TableDefinition& table, uint32_t schema_version) {
+    const auto* lost_versions = find_lost_versions(record, leader.schema_version);
+    if (lost_versions != nullptr &&
+        (!record.has_lost_changes() ||
+         get_schema_version(record.definition()) < lost_versions->end())) {
+      plan_.update.add_diverged_table_ids(record.definition().table_id());
+    } else if (leader.schema_version < schema_version &&
+               (lost_versions == nullptr ||
+                lost_versions->max_column_id() == table.max_column_id())) {
+      add_command(leader.server_id, tablet_id, &table)
+          .mutable_alter_schema()
+          ->set_reverts_lost_changes(lost_versions != nullptr);
+    }
+  }
+
   void instruct_leader(const pb::TabletRecord& tablet, const TabletView& tablet_view,
                        const pb::TableRecord& record, uint32_t schema_version) {
     const pb::TableDefinition& table = record.definition();
     const ReplicaView* leader = view_.find_leader(tablet_view);
     if (leader == nullptr || leader->split_state == pb::SPLIT_STATE_SPLIT) return;
     const TabletId tablet_id{tablet.tablet_id()};
-    const auto* lost_versions = find_lost_versions(record, leader->schema_version);
-    if (lost_versions != nullptr &&
-        (!record.has_lost_changes() || get_schema_version(table) < lost_versions->end())) {
-      plan_.update.add_diverged_table_ids(table.table_id());
-    } else if (leader->schema_version < schema_version &&
-               (lost_versions == nullptr ||
-                lost_versions->max_column_id() == table.max_column_id())) {
-      add_command(leader->server_id, tablet_id, &table)
-          .mutable_alter_schema()
-          ->set_reverts_lost_changes(lost_versions != nullptr);
-    }
+    alter_schema(tablet_id, *leader, record, table, schema_version);
     if (!is_view_complete_ || !planner_) return;
     if (auto change = planner_->plan_change(tablet, *leader, table.replication_factor())) {
       // The learner would continue from the entries that the abandoned group has committed.
@@ -507,12 +517,12 @@ class ReconciliationPass {
   void reconcile_dropped_tablet(const pb::TabletRecord& tablet) {
     const TabletId tablet_id{tablet.tablet_id()};
     const TabletView& tablet_view = view_.get_tablet(tablet_id);
+    if (!tablet.keeper_ids().empty()) return reconcile_kept_tablet(tablet, tablet_view);
     if (record_membership(tablet, tablet_view) || awaits_parent(tablet)) return;
     const ServerList voters = load_.list_voters(tablet.membership());
     size_t dropped_count = 0;
     size_t remaining_count = 0;
-    const MonotonicTime drop_time =
-        state_.drop_times.try_emplace(tablet_id, view_.get_time()).first->second;
+    const MonotonicTime drop_time = record_drop_time(tablet_id);
     if (has_needed_parent_replica(catalog_, view_, tablet, voters)) {
       repeat_split(tablet, tablet_view);
       return delete_removed_replicas(tablet, tablet_view);
@@ -525,18 +535,27 @@ class ReconciliationPass {
     // The other participants of its transactions must know this before they find it deleted.
     if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&
         !catalog_.is_tablet_undrained(tablet_id)) {
+      if (catalog_.is_feature_enabled(Feature::kLostProducerRecords) &&
+          (tablet.membership().index() > 0 || catalog_.predates_recovery(tablet_id) ||
+           !is_creation_incomplete(tablet_view, voters, drop_time))) {
+        plan_.update.add_lost_record_tablet_ids(tablet_id.value);
+      }
       return plan_.update.add_undrained_tablet_ids(tablet_id.value);
     }
+    if (!must_drain && keep_former_tablet(tablet, tablet_view, voters, drop_time)) return;
     // The drain can wait for another tablet, while a removed replica waits for a disk check.
     if (must_drain) delete_removed_replicas(tablet, tablet_view);
+    const bool requires_empty_log = !must_drain && may_start_group(tablet, tablet_view, voters);
     for (const ServerLoad* server : voters) {
       const ReplicaView* replica = tablet_view.find_replica(server->server_id);
       if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) {
         ++dropped_count;
         continue;
       }
-      if (server->is_live)
-        add_drop_command(server->server_id, tablet_id, must_drain, tablet.is_split());
+      if (server->is_live) {
+        add_drop_command(server->server_id, tablet_id, must_drain, tablet.is_split())
+            .set_requires_empty_log(requires_empty_log);
+      }
       if (!is_lost(*server, tablet)) ++remaining_count;
     }
     if (2 * dropped_count > voters.size() ||
@@ -548,20 +567,71 @@ class ReconciliationPass {
     }
   }
 
-  /// Has a parent that `nyala recover` has restarted create its successors again. They get their
-  /// recorded membership, and so wait for their own restart.
+  MonotonicTime record_drop_time(TabletId tablet_id) {
+    return state_.drop_times.try_emplace(tablet_id, view_.get_time()).first->second;
+  }
+
+  /// Fences `tablet` without the voters that may have the last copy of its rows. Returns false if
+  /// there are none, or if the fence needs their drop.
+  bool keep_former_tablet(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                          const ServerList& voters, MonotonicTime drop_time) {
+    const std::vector<ServerId> keeper_ids = former_tablets_.list_keepers(tablet, drop_time);
+    if (keeper_ids.empty() || 2 * keeper_ids.size() > voters.size()) return false;
+    const auto has_dropped = [&](const ServerLoad* server) {
+      const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+      return replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED;
+    };
+    const auto is_keeper_or_gone = [&](const ServerLoad* server) {
+      return std::ranges::contains(keeper_ids, server->server_id) || has_dropped(server) ||
+             is_lost(*server, tablet);
+    };
+    if (2 * std::ranges::count_if(voters, has_dropped) <= std::ssize(voters) &&
+        (find_learner(tablet.membership()) != nullptr ||
+         !std::ranges::all_of(voters, is_keeper_or_gone))) {
+      return false;
+    }
+    pb::TabletRecord& kept = *plan_.update.add_kept_tablets();
+    kept.set_tablet_id(tablet.tablet_id());
+    for (const ServerId server_id : keeper_ids) kept.add_keeper_ids(server_id.value);
+    return true;
+  }
+
+  void reconcile_kept_tablet(const pb::TabletRecord& tablet, const TabletView& tablet_view) {
+    const TabletId tablet_id{tablet.tablet_id()};
+    former_tablets_.plan_kept_tablet(tablet, record_drop_time(tablet_id));
+    for (const ReplicaView& replica : tablet_view.replicas) {
+      if (replica.state != pb::REPLICA_STATE_DROPPED && view_.is_server_live(replica.server_id) &&
+          !std::ranges::contains(tablet.keeper_ids(), replica.server_id.value)) {
+        add_drop_command(replica.server_id, tablet_id);
+      }
+    }
+  }
+
+  /// Has a parent that `nyala recover` has restarted create the successors that the command has
+  /// given up. They then wait for their own restart. Any other has rows that the parent lacks.
   void repeat_split(const pb::TabletRecord& parent, const TabletView& tablet_view) {
     const ReplicaView* leader = view_.find_leader(tablet_view);
-    const auto successor = catalog_.get_tablets().find({parent.first_successor_id()});
-    if (!state_.can_adopt_tablets || parent.recovery_epoch() == 0 || leader == nullptr ||
-        leader->split_state == pb::SPLIT_STATE_SPLIT || successor == catalog_.get_tablets().end()) {
-      return;
-    }
-    pb::SplitTablet& command =
-        *add_command(leader->server_id, {parent.tablet_id()}).mutable_split_tablet();
-    command.set_first_successor_id(parent.first_successor_id());
-    command.set_expected_index(parent.membership().index());
-    *command.mutable_successor_membership() = successor->second.membership();
+    if (leader == nullptr || get_recovery_epoch(leader->term) < kParentRecoveryEpoch) return;
+    const auto is_given_up = [this](const pb::TabletRecord& successor) {
+      const TabletView& successor_view = view_.get_tablet({successor.tablet_id()});
+      const ServerList voters = load_.list_voters(successor.membership());
+      const auto is_abandoned = [](const ServerLoad* voter) {
+        return is_server_abandoned(*voter->record);
+      };
+      const auto lacks_replica = [&](const ServerLoad* voter) {
+        const ReplicaView* replica = successor_view.find_replica(voter->server_id);
+        return is_abandoned(voter) ||
+               (voter->is_live &&
+                (replica == nullptr || (replica->state != pb::REPLICA_STATE_RUNNING &&
+                                        replica->state != pb::REPLICA_STATE_OPENING)));
+      };
+      return 2 * std::ranges::count_if(voters, is_abandoned) >= std::ssize(voters) &&
+             std::ranges::all_of(voters, lacks_replica) &&
+             std::ranges::none_of(successor.membership().members(), [&](const pb::Member& member) {
+               return view_.is_replica_healthy(successor_view, {member.server_id()});
+             });
+    };
+    plan_recovered_successors(catalog_, parent, leader->server_id, is_given_up, plan_);
   }
 
   /// Recovered masters can have missed any number of moves and splits. So unless the recorded
@@ -582,6 +652,7 @@ class ReconciliationPass {
               server.record->fence_epoch() <= catalog_.get_enforced_fence_epoch());
     };
     return view_.is_new() || !std::ranges::all_of(load_.get_servers(), is_reported_or_fenced) ||
+           catalog_.get_enforced_fence_epoch() < catalog_.get_fence().min_registration_epoch() ||
            (state_.can_adopt_tablets &&
             may_have_skipped_tablets(catalog_, view_, {tablet.table_id()}));
   }
@@ -635,9 +706,28 @@ class ReconciliationPass {
              !is_creation_incomplete(tablet_view, voters, drop_time)));
   }
 
+  /// True if a tablet that is dropped without a drain may still get its first majority, and then
+  /// acknowledge the writes of producers. Its commands can be later than any number of heartbeats.
+  /// The voters that drop an empty log, or refuse its creation, end that once they are half.
+  bool may_start_group(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                       const ServerList& voters) const {
+    if (tablet.membership().index() > 0 || tablet.is_split() ||
+        !catalog_.is_tablet_undrained({tablet.tablet_id()}) ||
+        !catalog_.get_tables().contains({tablet.table_id()})) {
+      return false;
+    }
+    const auto may_vote = [&](const ServerLoad* server) {
+      const ReplicaView* replica = tablet_view.find_replica(server->server_id);
+      if (replica != nullptr && replica->state == pb::REPLICA_STATE_DROPPED) return false;
+      if (!server->is_live) return !is_lost(*server, tablet);
+      return is_missing(replica) || replica->state != pb::REPLICA_STATE_FAILED;
+    };
+    return 2 * std::ranges::count_if(voters, may_vote) > std::ssize(voters);
+  }
+
   /// Clients can write to a new tablet before any report of it has arrived.
   bool has_reported_since(const ServerLoad& server, MonotonicTime time) const {
-    return server.is_live && view_.get_server(server.server_id).previous_heartbeat_time > time;
+    return view_.has_reported_since(server.server_id, time);
   }
 
   /// True if a live majority has never had an entry, and has too few replicas to elect a leader.
@@ -665,12 +755,13 @@ class ReconciliationPass {
            2 * (missing_count + unstarted_count) > voters.size();
   }
 
-  void add_drop_command(ServerId server_id, TabletId tablet_id, bool must_drain = false,
-                        bool is_split = false) {
+  pb::DeleteReplica& add_drop_command(ServerId server_id, TabletId tablet_id,
+                                      bool must_drain = false, bool is_split = false) {
     pb::DeleteReplica& command = *add_command(server_id, tablet_id).mutable_delete_replica();
     command.set_is_dropped(true);
     command.set_must_drain(must_drain);
     command.set_is_split(is_split);
+    return command;
   }
 
   /// A tablet ID that this catalog has skipped or not reached is left alone: the catalog may be
@@ -707,6 +798,7 @@ class ReconciliationPass {
   std::optional<TabletSelection> selection_;
   std::optional<MembershipPlanner> planner_;
   ReconciliationPlan plan_;
+  FormerTabletPlanner former_tablets_{catalog_, view_, plan_};
 };
 
 }  // namespace

@@ -261,6 +261,28 @@ bool has_needed_parent_replica(const Catalog& catalog, const ClusterView& view,
   });
 }
 
+void plan_recovered_successors(const Catalog& catalog, const pb::TabletRecord& parent,
+                               ServerId server_id,
+                               const std::function<bool(const pb::TabletRecord&)>& is_requested,
+                               ReconciliationPlan& plan) {
+  pb::TabletCommand command;
+  command.set_tablet_id(parent.tablet_id());
+  for (const TabletId successor_id : list_successor_ids(parent)) {
+    const auto entry = catalog.get_tablets().find(successor_id);
+    if (entry == catalog.get_tablets().end() || entry->second.is_dropped() ||
+        find_member(entry->second.membership(), server_id) == nullptr ||
+        !is_requested(entry->second)) {
+      continue;
+    }
+    pb::SplitTablet::Successor& successor =
+        *command.mutable_split_tablet()->add_recovered_successors();
+    successor.set_tablet_id(successor_id.value);
+    successor.set_half_index(successor_id.value - parent.first_successor_id());
+    *successor.mutable_membership() = entry->second.membership();
+  }
+  if (command.has_split_tablet()) plan.commands.emplace_back(server_id, std::move(command));
+}
+
 bool may_retain_split_tablet(const Catalog& catalog, const pb::TabletRecord& tablet,
                              const TabletView& tablet_view, const ServerList& voters) {
   const auto table = catalog.get_tables().find({tablet.table_id()});

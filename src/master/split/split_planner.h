@@ -22,4 +22,11 @@ bool may_retain_split_tablet(const Catalog& catalog, const pb::TabletRecord& tab
 bool has_needed_parent_replica(const Catalog& catalog, const ClusterView& view,
                                const pb::TabletRecord& parent, const ServerList& voters);
 
+/// Has `server_id`, which has restarted `parent` in kParentRecoveryEpoch, create the successors for
+/// which `is_requested` is true. They get their recorded memberships.
+void plan_recovered_successors(const Catalog& catalog, const pb::TabletRecord& parent,
+                               ServerId server_id,
+                               const std::function<bool(const pb::TabletRecord&)>& is_requested,
+                               ReconciliationPlan& plan);
+
 }  // namespace nyala

@@ -6,6 +6,15 @@
 #include "server/heartbeat/membership_conversion.h"
 
 namespace nyala {
+namespace {
+
+bool may_have_entry(const ReplicaStatus& status) {
+  if (status.state == ReplicaState::kFailed || status.state == ReplicaState::kTombstone)
+    return false;
+  return status.last_index || status.state != ReplicaState::kRunning;
+}
+
+}  // namespace
 
 CommandExecutor::CommandExecutor(ServerCore& core, TabletService& service, FenceStore& fence_store,
                                  Heartbeater& heartbeater)
@@ -168,7 +177,9 @@ void CommandExecutor::delete_replica(TabletId tablet_id, const pb::DeleteReplica
   // A new leading master has to learn of an earlier drop. Without this replica, the others may be
   // unable to drain.
   const bool is_dropped = status && status->state == ReplicaState::kDropped;
-  if (!command.must_drain() || is_dropped) return drop_replica();
+  const bool must_drain =
+      command.must_drain() || (command.requires_empty_log() && status && may_have_entry(*status));
+  if (!must_drain || is_dropped) return drop_replica();
   // A creation in progress has not been reported yet. That a replica does not exist, as for a
   // planned split, the masters conclude only from later heartbeats.
   if (!status || status->state == ReplicaState::kOpening) heartbeater_.report_tablet(tablet_id);

@@ -35,6 +35,8 @@ TabletSplitter::TabletSplitter(EventLoop& loop, ReplicaHost& host, TabletRegistr
 
 void TabletSplitter::execute_command(TabletId tablet_id, const pb::SplitTablet& command) {
   Tablet* tablet = registry_.find_tablet(tablet_id);
+  if (tablet != nullptr && !command.recovered_successors().empty())
+    return create_recovered_successors(*tablet, command);
   if (tablet == nullptr || tablet->get_summary().close_time != kMaxTimestamp || is_busy(*tablet))
     return;
   const ReplicaStatus status = tablet->get_replica().get_status();
@@ -50,12 +52,9 @@ void TabletSplitter::execute_command(TabletId tablet_id, const pb::SplitTablet& 
   watched.expiry_time = loop_.get_monotonic_time() + kPreparationLifetime;
   if (command.first_successor_id() != 0) {
     if (!evict_excess_marks(*tablet)) return advance_tablet(tablet_id);
-    const Configuration configuration = command.has_successor_membership()
-                                            ? convert_from_message(command.successor_membership())
-                                            : status.configuration;
     // After an error, the masters repeat the command.
     std::ignore = tablet->propose_command(
-        encode_command(SplitCommand{{command.first_successor_id()}, configuration}),
+        encode_command(SplitCommand{{command.first_successor_id()}, status.configuration}),
         [](const CommandResult&) {});
   }
   advance_tablet(tablet_id);
@@ -150,15 +149,29 @@ bool TabletSplitter::continue_split(Tablet& tablet, WatchedTablet& watched) {
 
 bool TabletSplitter::create_successors(const Tablet& tablet, WatchedTablet& watched) {
   const SplitCommand& split = *tablet.get_summary().split;
-  if (!split.configuration.has_voter(server_id_)) return false;
-  for (const uint32_t half_index : {0U, 1U}) {
-    const TabletId successor_id = split.first_successor_id + half_index;
-    if (host_.has_had_replica(successor_id)) continue;
-    host_.create_replica(successor_id, split.configuration,
-                         encode_successor_metadata(tablet, half_index),
-                         start_operation(tablet.get_tablet_id(), watched));
-  }
+  if (!split.first_successor_id || !split.configuration.has_voter(server_id_)) return false;
+  for (const uint32_t half_index : {0U, 1U})
+    create_successor(tablet, half_index, split.first_successor_id + half_index,
+                     split.configuration);
   return watched.running_operation_count != 0;
+}
+
+void TabletSplitter::create_recovered_successors(const Tablet& tablet,
+                                                 const pb::SplitTablet& command) {
+  // The masters repeat the command.
+  if (!tablet.has_flushed_split()) return;
+  for (const pb::SplitTablet::Successor& successor : command.recovered_successors()) {
+    const Configuration configuration = convert_from_message(successor.membership());
+    if (successor.half_index() <= 1 && validate_configuration(configuration))
+      create_successor(tablet, successor.half_index(), {successor.tablet_id()}, configuration);
+  }
+}
+
+void TabletSplitter::create_successor(const Tablet& tablet, uint32_t half_index,
+                                      TabletId successor_id, const Configuration& configuration) {
+  if (host_.has_had_replica(successor_id)) return;
+  host_.create_replica(successor_id, configuration, encode_successor_metadata(tablet, half_index),
+                       start_operation(tablet.get_tablet_id(), watch_tablet(tablet)));
 }
 
 CompletionCallback TabletSplitter::start_operation(TabletId tablet_id, WatchedTablet& watched) {

@@ -48,6 +48,9 @@ class TabletSplitter {
   bool continue_split(Tablet& tablet, WatchedTablet& watched);
   /// Returns false if this server has, or has had, every successor that it is a member of.
   bool create_successors(const Tablet& tablet, WatchedTablet& watched);
+  void create_recovered_successors(const Tablet& tablet, const pb::SplitTablet& command);
+  void create_successor(const Tablet& tablet, uint32_t half_index, TabletId successor_id,
+                        const Configuration& configuration);
   CompletionCallback start_operation(TabletId tablet_id, WatchedTablet& watched);
 
   EventLoop& loop_;

@@ -63,6 +63,26 @@ def test_table_that_a_missed_transaction_wrote_stays_usable(create_cluster):
         assert try_statement(session, "TABLE migrations ORDER BY id") == [(1,), (2,)]
 
 
+def test_older_consumers_must_reload(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    create_consumer = "SELECT nyala.create_consumer('orders', 'warehouse')"
+    open_batch = "SELECT since FROM nyala.open_change_batch('orders', 'warehouse')"
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TABLE orders (id int PRIMARY KEY) WITH (tablets = 1)")
+    session.execute(create_consumer)
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("INSERT INTO orders VALUES (1)")
+    session.execute(open_batch)
+    with recover_masters(cluster, command) as session:
+        assert try_statement(session, open_batch) == "72000"
+        session.execute("SELECT nyala.drop_consumer('orders', 'warehouse')")
+        session.execute(create_consumer)
+        assert try_statement(session, open_batch) == [(0,)]
+
+
 def test_older_sequences_return_no_value_until_setval(create_cluster):
     cluster = create_cluster(tservers=1)
     session = cluster.open_connection()
@@ -206,3 +226,75 @@ def test_missed_rewrites_lose_no_rows(create_cluster):
             assert try_statement(session, "TABLE totals") == [(102,)]
         finally:
             survivor.kill()
+
+
+def test_missed_changes_of_sql_types_show_no_wrong_values(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TYPE status AS ENUM ('new', 'sent')")
+    # The value and the type before, and the change.
+    tables = {
+        "orders": ("delivered", "text", "value TYPE status USING value::status"),
+        "prices": ("1.5", "numeric", "value TYPE text"),
+        "parcels": ("sent", "status", "id TYPE bigint"),
+        "routes": ("north", "text", "value TYPE region USING value::region"),
+        "trips": ("sent", "status", "value SET NOT NULL"),
+    }
+    for number, (name, (value, type_name, _)) in enumerate(tables.items()):
+        session.execute(f"CREATE TABLE {name} (id int PRIMARY KEY, value {type_name})")
+        session.execute(f"INSERT INTO {name} VALUES ({number}, '{value}')")
+    session.execute("ALTER TYPE status RENAME VALUE 'sent' TO 'delivered'")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("CREATE TYPE region AS ENUM ('north')")
+    for name, (_, _, change) in tables.items():
+        session.execute(f"ALTER TABLE {name} ALTER {change}")
+    session.execute("INSERT INTO prices VALUES (9, 'on request')")
+    with start_recovery(cluster, command) as survivor:
+        try:
+            session = connect_to_new_gateway(cluster)
+            query = "SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'"
+            wait_until(lambda: session.execute(query).rowcount == 4, timeout=60)
+            session.execute("DROP TABLE orders, prices, parcels, routes")
+            wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
+            rows = [
+                row
+                for (name,) in [*session.execute(query).fetchall(), ("trips",)]
+                for row in session.execute(
+                    f"SELECT id, value::text, pg_typeof(value)::text FROM {name}"
+                )
+            ]
+            assert sorted(rows) == [
+                (0, "delivered", "status"),
+                (1, "1.5", "text"),
+                (2, "delivered", "status"),
+                (3, "north", "text"),
+                (4, "delivered", "status"),
+                (9, "on request", "text"),
+            ]
+        finally:
+            survivor.kill()
+
+
+def test_a_missed_truncation_of_a_partition_is_adopted(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TABLE trips (day int PRIMARY KEY) PARTITION BY RANGE (day)")
+    for day in (0, 10, 20):
+        session.execute(
+            f"CREATE TABLE trips_{day} PARTITION OF trips FOR VALUES FROM ({day}) TO ({day + 10})"
+        )
+    session.execute("INSERT INTO trips VALUES (1), (11), (21)")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute("TRUNCATE trips_0")
+    session.execute("TRUNCATE trips_20")
+    session.execute("INSERT INTO trips VALUES (2), (12)")
+    with recover_masters(cluster, command) as session:
+        session.execute("INSERT INTO trips VALUES (3), (13), (23)")
+        days = [day for (day,) in session.execute("TABLE trips ORDER BY day")]
+        assert days == [2, 3, 11, 12, 13, 23]

@@ -143,9 +143,12 @@ TEST_F(RotatedRangeTest, a_new_range_takes_no_write_while_a_dropped_one_serves_o
   EXPECT_EQ(read_counts(), make_counts(100, 101, 1));
 }
 
-using UnstartedRangeTest = ClientTest;
+/// With the parameter, the old ranges are dropped before they have the version of the addition.
+class UnstartedRangeTest : public ClientTest, public testing::WithParamInterface<bool> {};
 
-TEST_F(UnstartedRangeTest, it_starts_while_transactions_that_need_it_are_prepared) {
+INSTANTIATE_TEST_SUITE_P(Drops, UnstartedRangeTest, testing::Bool());
+
+TEST_P(UnstartedRangeTest, it_starts_while_transactions_that_need_it_are_prepared) {
   cluster_options_.master_count = 1;
   CreateTable definition = make_count_table(1);
   definition.partition_schema.range_key_index = 0;
@@ -188,11 +191,21 @@ TEST_F(UnstartedRangeTest, it_starts_while_transactions_that_need_it_are_prepare
     get_simulation().run_for(300ms);
     machine.kill_process();
   }
+  *change.mutable_drop_range() = convert_to_message(make_range(0, 100));
+  for (const TableHandle& table : old_tables) {
+    table_ = table;
+    if (GetParam()) start_table_change(change);
+  }
+  get_simulation().run_for(100ms);
+  // The commands that are in transit would deliver that version.
+  if (GetParam()) get_simulation().reset_connections("master0");
   get_simulation().unblock_links();
+  // A snapshot from before the drop is too old.
+  if (GetParam()) get_simulation().run_for(30s);
   for (const TableHandle& table : new_tables) {
     table_ = table;
     increment_rows(100, 101);
-    EXPECT_EQ(read_counts(), (Counts{{0, 1}, {100, 1}}));
+    EXPECT_EQ(read_counts(), (GetParam() ? Counts{{100, 1}} : Counts{{0, 1}, {100, 1}}));
   }
 }
 

@@ -173,6 +173,19 @@ TEST_F(RollingUpgradeTest, rejects_finalization_while_an_older_gateway_runs) {
   EXPECT_EQ(check_ok(finalize_upgrade()).versions().cluster_version(), kNewVersion);
 }
 
+TEST_F(RollingUpgradeTest, rejects_finalization_while_an_older_gateway_shares_its_address) {
+  upgrade_all_processes();
+  for (const uint64_t reader_id : {1, 2, 1, 2}) {
+    pb::ReportGatewayRequest report;
+    report.set_address("127.0.0.1:5432");
+    report.set_reader_id(reader_id);
+    *report.mutable_version() =
+        describe_program(reader_id == 1 ? get_build_version() : make_next_release());
+    check_ok(client_->get_master_client().run_call(kReportGatewayMethod, report, 1min));
+  }
+  EXPECT_THAT(finalize_upgrade().error_or(Error{}).message, HasSubstr("127.0.0.1:5432 runs"));
+}
+
 TEST_F(RollingUpgradeTest, rejects_older_programs_after_finalization) {
   MasterClient old_client(*environment_, cluster_->get_master_addresses());
   upgrade_all_processes();

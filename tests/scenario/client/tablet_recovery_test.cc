@@ -49,5 +49,35 @@ TEST_F(DiscardedLogTest, a_commit_waits_for_an_earlier_attempt_whose_decision_wa
   wait_until([&] { return running_count == 0; });
 }
 
+TEST_F(DiscardedLogTest, a_consumer_that_may_have_read_discarded_writes_must_reload) {
+  start_cluster(make_count_table(1));
+  const auto create_consumer = [&] {
+    check_ok(run_operation<void>(
+        [&](auto on_result) { client_->create_consumer(table_, "copy", 24h, on_result); }));
+  };
+  const auto consume_batch = [&]() -> Result<void> {
+    ASSIGN_OR_RETURN(const ChangeBatch batch, run_operation<ChangeBatch>([&](auto on_result) {
+                       client_->open_change_batch(table_, "copy", on_result);
+                     }));
+    return run_operation<void>([&](auto on_result) {
+      client_->acknowledge_change_batch(table_, "copy", batch.until, on_result);
+    });
+  };
+  create_consumer();
+  increment_rows(0, 1);
+  cluster_->get_tservers()[0].get_machine().kill_process();
+  increment_rows(1, 2);
+  check_ok(consume_batch());
+  recover_from_first_server();
+  ASSERT_EQ(read_counts(), make_counts(0, 1, 1));
+  get_simulation().run_for(1s);
+  EXPECT_EQ(get_error_code(consume_batch()), ErrorCode::kSnapshotTooOld);
+  check_ok(run_operation<void>(
+      [&](auto on_result) { client_->drop_consumer(table_, "copy", on_result); }));
+  create_consumer();
+  get_simulation().run_for(30s);
+  EXPECT_TRUE(consume_batch());
+}
+
 }  // namespace
 }  // namespace nyala

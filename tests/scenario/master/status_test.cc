@@ -71,6 +71,35 @@ TEST_F(StatusTest, a_new_leading_master_knows_the_gateways_that_are_down) {
   EXPECT_EQ(list_problems(), Problems{"no gateway is live"});
 }
 
+TEST_F(StatusTest, gateways_with_one_address_are_listed_separately) {
+  start_with_rows(1);
+  const auto report_gateways = [&](std::vector<uint64_t> reader_ids, int round_count = 5) {
+    for (int round = 0; round < round_count; ++round) {
+      for (const uint64_t reader_id : reader_ids) {
+        pb::ReportGatewayRequest request;
+        request.set_address("127.0.0.1:5432");
+        request.set_reader_id(reader_id);
+        check_ok(run_call(kReportGatewayMethod, request));
+      }
+      run_for(1s);
+    }
+  };
+  report_gateways({1});
+  // A restart replaces the gateway at once.
+  report_gateways({2}, 1);
+  EXPECT_EQ(get_status().gateways_size(), 1);
+  report_gateways({2, 3});
+  EXPECT_EQ(get_status().gateways_size(), 2);
+  EXPECT_EQ(list_problems(), Problems{});
+  report_gateways({2});
+  EXPECT_EQ(list_problems(), Problems{"gateway 127.0.0.1:5432 is down"});
+  restart_leading_master();
+  report_gateways({2});
+  EXPECT_EQ(list_problems(), Problems{"gateway 127.0.0.1:5432 is down"});
+  report_gateways({2, 4});
+  EXPECT_EQ(list_problems(), Problems{});
+}
+
 TEST_F(StatusTest, gateways_with_one_address_keep_their_statements_and_cancellations) {
   start_with_rows(1);
   const auto report_statement = [&](uint64_t reader_id, const std::string& statement_id) {

@@ -251,5 +251,46 @@ TEST_P(MissedMoveTest, a_truncation_waits_for_the_servers_that_may_have_the_tabl
   expect_rows("events", 0, 2);
 }
 
+TEST_F(UnlistedTabletTest, a_truncation_fences_the_servers_whose_registration_was_missed) {
+  start_cluster(1, 5);
+  // They stay the timestamp voters, and get no other replica.
+  for (SimulatedNode& node : cluster_->get_tservers())
+    set_server_mode(node, pb::SERVER_MODE_MAINTENANCE);
+  add_tservers(3);
+  create_table("events", 2);
+  save_master_image();
+  add_tservers(3);
+  for (const size_t index : {5, 6, 7})
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
+  run_for(3min);
+  Client old_client(cluster_->create_client_environment("old"),
+                    ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+  TableHandle old_table;
+  old_client.open_table("events", [&](const auto& table) { old_table = check_ok(table); });
+  ASSERT_TRUE(wait_until([&] { return old_table != nullptr; }));
+  const auto session = old_client.create_session();
+  const auto is_write_acknowledged = [&](int64_t key) {
+    WriteBatch batch{.rows = {.row_count = 1, .columns = {Column({})}}};
+    batch.rows.columns[0].append_int64(key);
+    std::optional<bool> is_acknowledged;
+    check_ok(
+        session->submit_write(old_table, {&batch, 1}, {.timeout = 10s},
+                              [&](const WriteResult& result) { is_acknowledged = !result.error; }));
+    NYALA_CHECK(wait_until([&] { return is_acknowledged.has_value(); }));
+    return *is_acknowledged;
+  };
+  ASSERT_TRUE(is_write_acknowledged(1));
+  Simulation& simulation = cluster_->get_simulation();
+  simulation.reject_connections("old", get_master(0).get_host_name());
+  for (const size_t index : {8, 9, 10})
+    simulation.reject_connections(get_tserver(index).get_host_name(),
+                                  get_master(0).get_host_name());
+  recover_master();
+  check_ok(change_table(make_truncation()));
+  EXPECT_FALSE(is_write_acknowledged(2));
+  simulation.unblock_links();
+  expect_rows("events", 0, 2);
+}
+
 }  // namespace
 }  // namespace nyala

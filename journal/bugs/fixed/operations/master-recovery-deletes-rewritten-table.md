@@ -19,10 +19,7 @@ the survivor lacks is treated alike. Staged tablets have no rows, so empty table
 **Wrong guess.** The first version took a closed listed tablet as proof of a commit. The parent of a missed split is closed too, so a rewrite that was only staged would have replaced its successors.
 
 **What remains.** The masters' records of producers from before the missed statement are lost with it. Below cluster version 6, such tablets are kept until the upgrade is finalized. The first version
-deleted them, and an independent review showed that an image from before the finalization then lost a table. That review found two more gaps, which are open:
-
-- The tablets do not store SQL types. A missed change between two types that are stored as text is adopted under the former type, and `recovered_N` shows an enum value under its first label.
-- The missed truncation of one partition is not adopted. Its tablets are kept, but the table stays unreadable.
+deleted them, and an independent review showed that an image from before the finalization then lost a table. That review found two more gaps: [SQL types](adopted-rewrite-has-wrong-sql-type.md), and [the truncation of one partition](missed-partition-truncation-is-not-adopted.md).
 
 **Cost.** Format version 5 of a tablet's descriptor, for rewritten tables. The adopted table rejects `ADD COLUMN` and earlier snapshots.
 

@@ -9,7 +9,7 @@
 **Fix.** Unless its recorded voters can drain it, the drop of a tablet from before the recovery waits until every known server has reported or is fenced. Unlisted tablets of the table then get the records of dropped
 tablets, and are drained like them.
 
-**What remains.** Servers whose registration the survivor has missed are not awaited, because nothing names them.
+**What remains.** Servers whose registration the survivor has missed [are fenced instead](drop-misses-unknown-servers.md).
 
 **Cost.** Such a drop waits for a server that is down until it is decommissioned.
 

@@ -9,7 +9,7 @@
 **Fix.** That conclusion now needs a heartbeat that was sent after the drop: the second one to arrive. A replica of a truncated table that has failed with a log gets
 10 s to open its files again.
 
-**Not covered.** A tablet that elects its first leader and takes a write between those heartbeats and the arrival of the drop. That was not reproduced.
+**Not covered.** A tablet that elects its first leader and takes a write between those heartbeats and the arrival of the drop. [That was fixed later](../producers/delayed-commands-drop-tablet-without-drain.md).
 
 **Cost.** Dropping a tablet that never started takes up to 1 s more. Truncating one whose majority is damaged takes 10 s more.
 

@@ -17,8 +17,7 @@ request then restarts them like any tablet. Each step follows from the catalog a
 | Keep only the survivor's replica of the parent | Requests to a parent without a majority wait until its ID is retired |
 | Build the successors from the survivor's files, without an election | That omits the acknowledged entries in its log |
 
-**What remains.** If only one successor is lost, the parent is kept but not restarted: until it had split again, it would serve the other half's keys beside that successor.
-The command then reports no survivor. The parent of a split that recovered masters have adopted is not kept in this way.
+**What remains.** The loss of only one successor [was fixed later](recovery-misses-one-successor.md). The parent of a split that recovered masters have adopted is not kept in this way.
 
 **Cost.** The parent's disk space stays in use until that server returns or is replaced. The restart needs cluster version 6.
 

@@ -8,8 +8,7 @@ dropped. The table stayed unavailable after the server had returned.
 **Cause.** The drop waited for the commit, the commit for the new range, and that for the first range's schema version. The masters withheld
 every version until the drop had taken effect.
 
-**Fix.** During a drop, they still send the version that a placed range waits for. New clients get its routes. By reading, the deadlock may remain
-for a leader whose version a recovery of the masters has lost, or across two tables.
+**Fix.** During a drop, they still send the version that a placed range waits for. New clients get its routes. [Two other forms](range-drops-of-two-tables-deadlock.md) were fixed later.
 
 **Cost.** In that sequence, [older handles cannot scan](old-handle-stalls-during-range-drop.md) until the drop has taken effect. Before, new clients could not.
 

@@ -12,8 +12,8 @@ below that timestamp, although another tablet already showed the commit.
 proposal was a log entry. Closure, which reads already use, gives the same bound without a sync or a new format. Recovery needs no change,
 since it commits only what the coordinator has decided.
 
-**Not covered.** The masters raise the timestamp of a transaction with DDL if the previous DDL's is higher. The coordinator then closes
-again. If it dies first, the tablets take the decision from the masters after 0.7 s, without that round.
+**Closed later.** If the coordinator of a transaction with DDL died after the masters had raised its timestamp, that round was skipped. By reading, that no longer matters: the round
+does not exist, a tablet shows a commit only once the timestamp tablet has issued its timestamp, and every later write is stamped above a fetch. It was not run.
 
 **Cost.** A commit on several tablets takes 6 round trips instead of 4.
 
