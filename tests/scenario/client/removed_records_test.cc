@@ -252,7 +252,21 @@ TEST_P(FailedReplicaRecordsTest, are_given_up_only_by_a_recovery) {
   }
   set_mount_states(MountState::kHealthy);
   for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  pb::TableChange addition;
+  *addition.mutable_add_range() = convert_to_message(make_range(1, 2));
+  change_table(addition);
   reopen_table();
+  restart_client();
+  session_ = client_->create_session({1});
+  EXPECT_EQ(write_batches({make_increments(0, 1)}, {.sequence = 1}).outcomes,
+            std::vector{RowOutcome::kUnknown});
+  // The range that was not removed has lost no records.
+  session_ = client_->create_session({2});
+  EXPECT_FALSE(write_batches({make_increments(1, 2)}, {.sequence = 1}).error);
+  EXPECT_EQ(read_counts(), make_counts(1, 2, 1));
+  pb::RecoverTabletsRequest request;
+  request.set_accepts_resends(true);
+  check_ok(client_->get_master_client().run_call(kRecoverTabletsMethod, request, 1min));
   send_sequences(false);
 }
 
