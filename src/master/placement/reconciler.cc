@@ -536,8 +536,7 @@ class ReconciliationPass {
     if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&
         !catalog_.is_tablet_undrained(tablet_id)) {
       if (catalog_.is_feature_enabled(Feature::kLostProducerRecords) &&
-          (tablet.membership().index() > 0 || catalog_.predates_recovery(tablet_id) ||
-           !is_creation_incomplete(tablet_view, voters, drop_time))) {
+          may_have_committed(tablet, tablet_view, voters, drop_time)) {
         plan_.update.add_lost_record_tablet_ids(tablet_id.value);
       }
       return plan_.update.add_undrained_tablet_ids(tablet_id.value);
@@ -728,6 +727,19 @@ class ReconciliationPass {
   /// Clients can write to a new tablet before any report of it has arrived.
   bool has_reported_since(const ServerLoad& server, MonotonicTime time) const {
     return view_.has_reported_since(server.server_id, time);
+  }
+
+  /// False if the reports show that no majority has stored an entry.
+  bool may_have_committed(const pb::TabletRecord& tablet, const TabletView& tablet_view,
+                          const ServerList& voters, MonotonicTime drop_time) const {
+    if (tablet.membership().index() > 0 || catalog_.predates_recovery({tablet.tablet_id()}))
+      return true;
+    const auto lacks_replica = [&](const ServerLoad* server) {
+      return has_reported_since(*server, drop_time) &&
+             is_missing(tablet_view.find_replica(server->server_id));
+    };
+    return 2 * std::ranges::count_if(voters, lacks_replica) < std::ssize(voters) &&
+           !is_creation_incomplete(tablet_view, voters, drop_time);
   }
 
   /// True if a live majority has never had an entry, and has too few replicas to elect a leader.
