@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "client/write/sql_type_text.h"
 
@@ -90,6 +91,13 @@ const ColumnSchema* find_stored_column(const Schema& schema, const WriteSpec& sp
              : nullptr;
 }
 
+/// Returns the column of `assignment` if its guard compares the order of values, or nullptr.
+const ColumnSchema* find_ordered_guard(const Schema& schema, const Assignment& assignment) {
+  const bool needs_order = assignment.guard == VersionGuard::kGreater ||
+                           assignment.guard == VersionGuard::kGreaterOrEqual;
+  return needs_order ? schema.find_column(assignment.column) : nullptr;
+}
+
 Result<void> validate_name_length(std::string_view name) {
   if (!name.empty() && name.size() <= kMaxNameBytes) return {};
   return make_error(ErrorCode::kInvalidArgument, "name {:?} has {} bytes; SQL allows 1 to {}", name,
@@ -117,9 +125,7 @@ NormalizedColumn normalize_sql_column(const SqlRules& rules, const Schema& schem
 
 Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, const WriteSpec& spec) {
   for (const Assignment& assignment : spec.assignments) {
-    const bool needs_order = assignment.guard == VersionGuard::kGreater ||
-                             assignment.guard == VersionGuard::kGreaterOrEqual;
-    const ColumnSchema* column = needs_order ? schema.find_column(assignment.column) : nullptr;
+    const ColumnSchema* column = find_ordered_guard(schema, assignment);
     const auto type = column == nullptr ? std::nullopt : find_text_stored_type(rules, *column);
     if (!type || type->has_text_order()) continue;
     return make_error(
@@ -130,12 +136,35 @@ Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, cons
   return {};
 }
 
+Result<void> check_guard_values(const SqlRules& rules, const Schema& schema,
+                                const WriteBatch& batch) {
+  const auto is_control_character = [](char byte) { return static_cast<uint8_t>(byte) < ' '; };
+  for (const auto& [assignment, values] :
+       std::views::zip(batch.spec.assignments,
+                       std::views::drop(batch.rows.columns, std::ssize(schema.key_columns)))) {
+    const ColumnSchema* column = find_ordered_guard(schema, assignment);
+    if (column == nullptr || values.get_type().kind != TypeKind::kText) continue;
+    const auto type = find_text_stored_type(rules, *column);
+    if (!type || type->name != "character") continue;
+    for (size_t row = 0; row < values.get_row_count(); ++row) {
+      if (values.is_null(row) || std::ranges::none_of(values.get_bytes(row), is_control_character))
+        continue;
+      return make_error(ErrorCode::kUnsupported,
+                        "row {}, column \"{}\": a char(n) with a control character cannot be a "
+                        "guard; use SQL",
+                        row, column->name);
+    }
+  }
+  return {};
+}
+
 Result<std::vector<WriteBatch>> normalize_sql_values(const SqlRules& rules, const Schema& schema,
                                                      std::span<const WriteBatch> batches) {
   std::vector<WriteBatch> normalized;
   for (size_t batch_index = 0; batch_index < batches.size(); ++batch_index) {
     const WriteBatch& batch = batches[batch_index];
     RETURN_IF_ERROR(check_guard_types(rules, schema, batch.spec));
+    RETURN_IF_ERROR(check_guard_values(rules, schema, batch));
     if (!batch.spec.program.empty() && !rules.column_types.empty()) {
       return make_error(ErrorCode::kUnsupported,
                         "only a SQL gateway can validate a row program for a table with type {}",

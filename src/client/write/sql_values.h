@@ -26,6 +26,10 @@ std::expected<std::optional<Column>, SqlValueError> normalize_sql_column(const S
 
 /// Rejects a guard that orders a type whose stored text has another order.
 Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, const WriteSpec& spec);
+/// The same for a char(n) with a control character, which sorts before the padding that SQL
+/// ignores.
+Result<void> check_guard_values(const SqlRules& rules, const Schema& schema,
+                                const WriteBatch& batch);
 
 /// Applies normalize_sql_column to every value that `batches` can store. Returns no batch if none
 /// needs a change. Skips the columns that validate_write_batch rejects for their ID or type.

@@ -192,6 +192,11 @@ Result<Operand> TextFunction::compute_texts(const Operand& left, const Operand& 
   const bool validates_json =
       expression_.kind == kJsonMember && expression_.arguments[0].kind != kJsonMember;
   bool has_invalid_json = false;
+  if (validates_json && expression_.arguments[0].kind == kColumn) {
+    find_valid_rows(left, batch.rows).for_each_row([&](size_t row) {
+      has_invalid_json |= left.get_string(row).empty();
+    });
+  }
   bool has_failed_result = false;
   (maps_entries ? RowSet::make_full(count) : batch.rows).for_each_row([&](size_t index) {
     if (batch.arena.get_size_bytes() > batch.memory_limit_bytes) return;

@@ -36,6 +36,16 @@ void expect_key_order(ExpressionKind kind, const std::vector<Row>& groups, const
   }
 }
 
+TEST(TypedTextFunctionTest, an_empty_text_is_invalid_json_and_null_is_not) {
+  const ScanPlan plan{
+      .projections = {make_operation(
+          kJsonMember, kString,
+          {make_column_reference(make_schema({{TypeKind::kInt64}, kString}).columns[1])},
+          {std::string(R"("a")")})}};
+  EXPECT_EQ(make_error_value(ErrorCode::kUnsupported), scan_first_value(plan, {R"({"a": 1})", ""}));
+  EXPECT_EQ(Value("1"), scan_first_value(plan, {R"({"a": 1})", Value()}));
+}
+
 TEST(TypedTextFunctionTest, sort_keys_have_the_order_of_the_values) {
   const std::string large(70, '1');
   expect_key_order(kNumericSortKey,

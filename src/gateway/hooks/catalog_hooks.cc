@@ -20,6 +20,7 @@
 
 extern "C" {
 #include <catalog/objectaccess.h>
+#include <catalog/pg_policy_d.h>
 #include <catalog/pg_proc_d.h>
 #include <utils/inval.h>
 }
@@ -48,6 +49,8 @@ void dispatch_object_access(ObjectAccessType access, Oid class_id, Oid object_id
   reject_internal_object_change(access, class_id, object_id);
   if (access == OAT_POST_CREATE && class_id == ProcedureRelationId)
     wrap_stored_function_results(object_id);
+  if ((access == OAT_POST_CREATE || access == OAT_POST_ALTER) && class_id == PolicyRelationId)
+    repair_stored_policy(object_id);
   report_object_change(access, class_id, object_id);
   check_object_change(access, class_id, object_id, column_number, argument);
 }

@@ -1,6 +1,11 @@
 #include "gateway/postgres/query_repairs.h"
 
 extern "C" {
+#include <access/table.h>
+#include <access/xact.h>
+#include <catalog/indexing.h>
+#include <catalog/objectaddress.h>
+#include <catalog/pg_policy.h>
 #include <catalog/pg_proc.h>
 }
 
@@ -9,6 +14,9 @@ namespace {
 
 /// The ID of a PARAM_MULTIEXPR has its subquery's ID above this many bits of column number.
 constexpr int kSubqueryIdShift = 16;
+
+/// In the text of a stored tree.
+constexpr char kGroupingSetTag[] = "{GROUPINGSET ";
 
 struct GroupingContext {
   const List* range_table = NIL;
@@ -78,6 +86,25 @@ void restore_generated_constants(Query* query) {
   restore_in_all_queries(reinterpret_cast<Node*>(query), nullptr);
 }
 
+void repair_stored_policy(Oid policy_id) {
+  const Relation catalog = table_open(PolicyRelationId, RowExclusiveLock);
+  const TupleDesc descriptor = RelationGetDescr(catalog);
+  CommandCounterIncrement();
+  const HeapTuple tuple = get_catalog_object_by_oid(catalog, Anum_pg_policy_oid, policy_id);
+  HeapTuple repaired = tuple;
+  for (const int number : {Anum_pg_policy_polqual, Anum_pg_policy_polwithcheck}) {
+    bool is_null = false;
+    const Datum stored_tree = heap_getattr(tuple, number, descriptor, &is_null);
+    if (is_null || strstr(TextDatumGetCString(stored_tree), kGroupingSetTag) == nullptr) continue;
+    auto* condition = static_cast<Node*>(stringToNode(TextDatumGetCString(stored_tree)));
+    restore_in_all_queries(condition, nullptr);
+    const Datum value = CStringGetTextDatum(nodeToString(condition));
+    repaired = heap_modify_tuple_by_cols(repaired, descriptor, 1, &number, &value, &is_null);
+  }
+  if (repaired != tuple) CatalogTupleUpdate(catalog, &tuple->t_self, repaired);
+  table_close(catalog, RowExclusiveLock);
+}
+
 bool may_need_query_repair(Oid function_id) {
   const HeapTuple tuple = SearchSysCache1(PROCOID, ObjectIdGetDatum(function_id));
   if (!HeapTupleIsValid(tuple)) return false;
@@ -86,7 +113,7 @@ bool may_need_query_repair(Oid function_id) {
   if (static_cast<Form_pg_proc>(GETSTRUCT(tuple))->proretset)
     body = SysCacheGetAttr(PROCOID, tuple, Anum_pg_proc_prosqlbody, &is_null);
   const bool has_grouping_sets =
-      !is_null && strstr(TextDatumGetCString(body), "{GROUPINGSET ") != nullptr;
+      !is_null && strstr(TextDatumGetCString(body), kGroupingSetTag) != nullptr;
   ReleaseSysCache(tuple);
   return has_grouping_sets;
 }

@@ -126,7 +126,10 @@ Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& 
     }
     write.rows.columns.push_back(*std::move(values));
   }
-  if (auto valid = validate_write_batch(schema_, write); !valid) {
+  if (auto valid = validate_write_batch(schema_, write).and_then([&] {
+        return check_guard_values(rules, schema_, write);
+      });
+      !valid) {
     return add_context(valid.error(),
                        fmt::format("in the batch that starts at row {}", first_row_number));
   }

@@ -71,19 +71,20 @@ void ReusedNames::update_enum_labels(TableId table_id, const pb::SqlRules& rules
   EnumLabels labels;
   for (const pb::SqlRules::Check& check : rules.checks()) {
     for (const pb::SqlRules::EnumValue& value : check.enum_values()) {
-      for (const uint32_t column_id : check.column_ids()) {
-        auto& column_labels = labels[column_id];
-        if (value.label() != value.stored_text())
-          column_labels[value.stored_text()] = value.label();
-      }
+      for (const uint32_t column_id : check.column_ids())
+        labels[column_id][value.stored_text()] = value.label();
     }
   }
   if (labels.empty() && !tables_.contains(table_id)) return;
   TableNames& table = tables_[table_id];
   for (const auto& [column_id, column_labels] : labels) {
     const auto previous = table.enum_labels.find(column_id);
-    if (previous != table.enum_labels.end() && previous->second != column_labels)
-      table.enum_rename_position = position;
+    if (previous == table.enum_labels.end()) continue;
+    for (const auto& [stored_text, label] : column_labels) {
+      const auto former = previous->second.find(stored_text);
+      if (former != previous->second.end() && former->second != label)
+        table.enum_rename_position = position;
+    }
   }
   table.enum_labels = std::move(labels);
 }

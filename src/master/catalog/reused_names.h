@@ -25,7 +25,7 @@ class ReusedNames {
   uint64_t find_enum_rename_position(TableId table_id) const;
 
  private:
-  /// By column ID and stored text, the labels that differ from that text.
+  /// By column ID and stored text, the labels.
   using EnumLabels = std::map<uint32_t, std::map<std::string, std::string>>;
 
   struct TableNames {

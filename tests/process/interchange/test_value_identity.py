@@ -89,6 +89,15 @@ def test_a_guard_keeps_the_greater_value_or_is_rejected(cluster, connection, typ
     assert connection.execute(query).fetchone() == (2,)
 
 
+def test_a_char_guard_rejects_a_value_that_sorts_before_the_padding(cluster, connection):
+    name = create_table(connection, "id int PRIMARY KEY, value char(3)")
+    table = nyala.connect(cluster.directory).open_table(name)
+    table.upsert({"id": [1], "value": ["a"]}, guard="value")
+    with pytest.raises(nyala.Error, match="control character"):
+        table.upsert({"id": [1], "value": ["a\tb"]}, guard="value")
+    assert connection.execute(f"SELECT value FROM {name}").fetchall() == [("a  ",)]
+
+
 @pytest.mark.parametrize(
     "statement",
     [

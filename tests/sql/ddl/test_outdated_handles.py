@@ -173,6 +173,8 @@ def test_consumer_fails_only_after_an_enum_value_is_renamed(owner, table):
     assert [row["state"] for row in consume_batch(table)] == ["parked"]
     owner.execute("ALTER TABLE t ADD previous_state state")
     assert consume_batch(table) == []
+    owner.execute("ALTER TYPE state ADD VALUE 'idle'")
+    assert consume_batch(table) == []
 
 
 @pytest.mark.parametrize("gateway_index", [0, 1])

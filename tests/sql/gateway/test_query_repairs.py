@@ -42,6 +42,26 @@ def test_a_generated_constant_is_no_reference_to_a_grouping_item(session):
         assert session.execute(f"EXPLAIN VERBOSE {query}").fetchall()
 
 
+def test_a_policy_is_repaired_under_an_inlined_function(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, gateways=2, memory_limit="256MiB")
+    owner = cluster.open_connection()
+    owner.execute("""
+        CREATE ROLE analyst; CREATE TABLE t (id int PRIMARY KEY); GRANT SELECT ON t TO analyst;
+        INSERT INTO t VALUES (1); ALTER TABLE t ENABLE ROW LEVEL SECURITY;
+        CREATE FUNCTION list_rows() RETURNS SETOF t STABLE LANGUAGE sql AS 'TABLE t'
+    """)
+    for statement, expected in [
+        (f"CREATE POLICY p ON t USING ('{{ab}}' IN ({GROUPING}))", [(1,)]),
+        (f"ALTER POLICY p ON t USING ('{{abc}}' IN ({GROUPING}))", []),
+        ("ALTER POLICY p ON t RENAME TO q", []),
+    ]:
+        owner.execute(statement)
+        for gateway in "gateway-0", "gateway-1":
+            session = cluster.open_connection(gateway)
+            session.execute("SET ROLE analyst")
+            assert try_statement(session, "SELECT * FROM list_rows()") == expected
+
+
 @pytest.mark.parametrize("persistence", ["TEMPORARY", ""])
 def test_each_clause_of_merge_has_its_own_subquery(session, persistence):
     session.execute(f"CREATE {persistence} TABLE t (id int PRIMARY KEY, a int, b text)")

@@ -89,6 +89,26 @@ def test_long_filter_is_planned_in_about_linear_time(session):
     assert tick_counts["on"] < 20 * tick_counts["off"] + 200
 
 
+@pytest.mark.parametrize(
+    ("limit", "query"),
+    [
+        ("LIMIT 5", "SELECT count(*) FROM step_40"),
+        ("", "SELECT FROM step_40 s, LATERAL (SELECT FROM parcels WHERE id = s.id OFFSET 0) p"),
+    ],
+)
+def test_chained_self_joins_are_planned_in_polynomial_time(session, limit, query):
+    session.execute("CREATE TABLE parcels (id int PRIMARY KEY, weight int)")
+    session.execute("INSERT INTO parcels SELECT generate_series(1, 5)")
+    # The timeout only keeps a failure from exhausting the memory.
+    session.execute("SET nyala.distributed_query_rows = 0; SET statement_timeout = '20s'")
+    steps = ", ".join(
+        f"step_{n + 1} AS (SELECT a.* FROM step_{n} a JOIN step_{n} b USING (id) {limit})"
+        for n in range(40)
+    )
+    outcome = try_statement(session, f"EXPLAIN WITH step_0 AS (TABLE parcels), {steps} {query}")
+    assert "CTE step_39" in str(outcome)
+
+
 @pytest.mark.parametrize("setting", ["transaction_timeout", "client_connection_check_interval"])
 def test_wait_for_a_paused_server_is_interrupted(small_cluster, setting):
     observer = small_cluster.open_connection()

@@ -133,6 +133,20 @@ def test_a_subquery_or_a_cursor_ends_a_recursion(assert_same_rows):
     )
 
 
+@pytest.mark.parametrize("statement", ["FOR item IN {} LOOP EXIT; END LOOP", "{} INTO item"])
+def test_a_caller_that_stops_fetching_ends_a_recursion(session, statement):
+    session.execute("SET enable_hashjoin = off; SET enable_mergejoin = off")
+    session.execute("CREATE TABLE items (id int PRIMARY KEY)")
+    session.execute("INSERT INTO items SELECT generate_series(1, 100000)")
+    session.execute("ANALYZE items")
+    query = """WITH RECURSIVE powers (n) AS (SELECT 1 UNION ALL SELECT n * 2 FROM powers)
+        SELECT n FROM powers JOIN items ON id = n"""
+    session.execute(f"""CREATE FUNCTION get_first() RETURNS int LANGUAGE plpgsql
+        AS 'DECLARE item int; BEGIN {statement.format(query)}; RETURN item; END'""")
+    assert session.execute("SELECT get_first()").fetchone() == (1,)
+    assert session.execute("SELECT get_first(), get_first()").fetchone() == (1, 1)
+
+
 def test_limit_over_a_join_of_three_tables(assert_same_rows):
     assert_same_rows(
         [

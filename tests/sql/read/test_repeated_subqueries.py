@@ -128,6 +128,11 @@ def test_an_outer_copy_has_the_rows_of_a_subquery(tables, choice):
         " HAVING sum(price) = (SELECT max(total) FROM revenue)",
         "SELECT customer FROM revenue WHERE total = get_best_total()",
         "SELECT row_count FROM overall WHERE total = (SELECT total FROM overall)",
+        "SELECT FROM revenue WHERE total = (SELECT sum(price) FROM orders WHERE customer = 1)",
+        "SELECT FROM revenue WHERE customer = 1"
+        " AND total = (SELECT sum(price) FROM orders WHERE customer = 1)",
+        "SELECT FROM revenue r HAVING"
+        " bool_and(total = (SELECT sum(price) FROM orders WHERE customer = r.customer))",
     ],
 )
 def test_copies_of_a_view_have_equal_sums(session, query):
@@ -140,6 +145,21 @@ def test_copies_of_a_view_have_equal_sums(session, query):
             RETURN (SELECT max(total) FROM revenue)
     """)
     assert {session.execute(query).rowcount for _ in range(30)} == {1}
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT customer, sum(amount) / (SELECT sum(amount) FROM events WHERE day = 1)"
+        " FROM events WHERE day = 1 GROUP BY 1",
+        "WITH totals AS (SELECT customer, sum(amount) FROM events GROUP BY 1)"
+        " SELECT *, (SELECT sum(sum) FROM totals) FROM totals ORDER BY 2 LIMIT 3",
+    ],
+)
+def test_shares_of_a_total_are_computed_on_the_servers(tables, query):
+    nodes = tables.explain_query(query)
+    providers = [node.get("Custom Plan Provider") for node in nodes if node["Actual Loops"]]
+    assert "NyalaScan" not in providers
 
 
 def test_a_function_has_the_rows_of_its_caller(tables):

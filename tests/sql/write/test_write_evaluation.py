@@ -99,3 +99,21 @@ def test_returning_is_evaluated_only_for_changed_rows(tables, subtests):
     ]
     expressions = [expression.format("version * 0") for expression in EXPRESSIONS]
     compare_statements(tables, subtests, templates, expressions)
+
+
+@pytest.mark.parametrize("start", ["SELECT", "BEGIN"])
+def test_a_duplicate_key_precedes_the_error_of_returning(comparison, start):
+    comparison.create_table("t", "id int PRIMARY KEY, value int")
+    comparison.compare_statement("INSERT INTO t VALUES (1, 1)")
+    for rows, expected in [
+        ("(1, 0)", "23505"),
+        ("(2, 0)", "22012"),
+        ("(1, 1), (2, 0)", "23505"),
+        ("(2, 0), (1, 1)", "22012"),
+        ("(2, 1), (2, 0)", "23505"),
+    ]:
+        comparison.compare_statement(start)
+        statement = f"INSERT INTO t VALUES {rows} RETURNING 1 / value"
+        assert comparison.compare_statement(statement) == expected
+        comparison.compare_statement("ROLLBACK")
+    comparison.compare_tables()

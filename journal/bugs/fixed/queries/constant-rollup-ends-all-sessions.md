@@ -10,7 +10,7 @@
 parsing and again before planning, and inlines no parsed function body with grouping sets. PostgreSQL 18.7 recognizes no nested reference at all.
 That rule was not adopted, because it changes results of 18.6.
 
-[One form remains](../../open/postgresql-crashes-on-constant-grouping-sets.md).
+[Policies](postgresql-crashes-on-constant-grouping-sets.md) were repaired later.
 
 **Cost:** Two walks of each query tree.
 

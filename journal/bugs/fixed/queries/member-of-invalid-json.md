@@ -8,8 +8,8 @@ select list.
 **Cause:** The servers searched the text without validating it.
 
 **Fix:** They validate each document, with the parser of import but without its output. For an invalid one the gateway
-evaluates the query itself, and raises 22P02 only if it reaches that row. An empty stored text, which the evaluator
-cannot tell from NULL, still has no members.
+evaluates the query itself, and raises 22P02 only if it reaches that row. An empty stored text was at first taken
+for NULL: `an_empty_text_is_invalid_json_and_null_is_not` tests its later fix.
 
 **Cost:** A filter on one of three members of 500,000 rows took 125 ms instead of 75 (medians of nine, not alternated,
 on a loaded machine).

@@ -1,6 +1,6 @@
 # A window's condition did not end a recursion
 
-**Found by.** The review of [the fix for `EXISTS`](../../open/exists-reads-ahead-in-recursion.md).
+**Found by.** The review of [the fix for `EXISTS`](exists-reads-ahead-in-recursion.md).
 
 **Symptom.** An endless recursive query that `row_number() <= 2` ends in PostgreSQL gave 22003.
 

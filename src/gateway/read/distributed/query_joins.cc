@@ -11,6 +11,10 @@
 namespace nyala {
 namespace {
 
+/// Unused columns are removed only from the finished query. Until then, each join of a WITH query
+/// with itself doubles their number.
+constexpr size_t kMaxJoinedColumnCount = 1 << 16;
+
 /// Adds the variables of `right`, whose node's outputs now start at `offset`.
 void append_variables(QueryRows& rows, const QueryRows& right, size_t offset) {
   for (auto [number, layout] : right.variables) {
@@ -102,6 +106,7 @@ QueryRows QueryBuilder::join_rows(QueryRows left, QueryRows right, JoinKind kind
                     right.correlated_conditions.end());
 
   const size_t left_count = types_[left.node].size();
+  require_support(left_count + types_[right.node].size() <= kMaxJoinedColumnCount);
   std::vector<Type> types = types_[left.node];
   types.append_range(types_[right.node]);
   QueryRows pair{.variables = left.variables};

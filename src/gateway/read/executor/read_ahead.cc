@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/context/statement_context.h"
 #include "gateway/postgres/default_arguments.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/aggregate_node.h"
@@ -33,6 +34,7 @@ struct ReadAheadState {
   size_t next_row;
   size_t max_row_count;
   bool is_input_finished;
+  bool reads_recursion;
 
   int get_column_count() const { return list_length(base.ss.ps.plan->targetlist); }
 };
@@ -45,11 +47,28 @@ void clear_buffer(ReadAheadState& state) {
   state.is_input_finished = false;
 }
 
+bool reads_recursive_query(const PlannedStmt* statement, Plan* plan) {
+  Bitmapset* plan_ids = nullptr;
+  const auto is_recursion = [&](Plan* node) {
+    if (IsA(node, CteScan)) plan_ids = bms_add_member(plan_ids, castNode(CteScan, node)->ctePlanId);
+    return IsA(node, RecursiveUnion);
+  };
+  if (contains_node(plan, is_recursion)) return true;
+  // A subplan follows those that it uses.
+  for (int id = -1; (id = bms_prev_member(plan_ids, id)) >= 0;) {
+    if (contains_node(static_cast<Plan*>(list_nth(statement->subplans, id - 1)), is_recursion))
+      return true;
+  }
+  return false;
+}
+
 void begin_read_ahead(CustomScanState* node, EState* statement, int flags) {
   ReadAheadState& state = get_state(node);
   outerPlanState(node) = ExecInitNode(outerPlan(node->ss.ps.plan), statement, flags);
   state.buffer_memory =
       AllocSetContextCreate(statement->es_query_cxt, "NyalaReadAhead", ALLOCSET_DEFAULT_SIZES);
+  state.reads_recursion =
+      reads_recursive_query(statement->es_plannedstmt, outerPlan(node->ss.ps.plan));
   clear_buffer(state);
   cpp_call([&] {
     create_in_context<BufferedRowSource>(
@@ -63,6 +82,9 @@ void begin_read_ahead(CustomScanState* node, EState* statement, int flags) {
 
 void fill_buffer(ReadAheadState& state) {
   const size_t column_count = state.get_column_count();
+  // The planner does not know the caller's row limit, which may be all that ends the recursion.
+  if (state.reads_recursion && get_statement_context().snapshot_scope.is_incremental)
+    state.max_row_count = 1;
   const size_t max_row_count =
       std::min(state.max_row_count, kMaxBufferBytes / (column_count * sizeof(NullableDatum)));
   state.max_row_count = std::min(state.max_row_count * kGrowthFactor, kMaxReadAheadRowCount);
@@ -129,14 +151,6 @@ bool has_volatile_subquery(Node* node, void* /*context*/) {
   if (node == nullptr) return false;
   if (IsA(node, Query)) return may_call_volatile_function(node);
   return expression_tree_walker(node, has_volatile_subquery, nullptr);
-}
-
-bool reads_recursive_query(const PlannedStmt* statement, Plan* plan) {
-  return contains_node(plan, [&](Plan* node) {
-    if (!IsA(node, CteScan)) return IsA(node, RecursiveUnion);
-    void* query = list_nth(statement->subplans, castNode(CteScan, node)->ctePlanId - 1);
-    return reads_recursive_query(statement, static_cast<Plan*>(query));
-  });
 }
 
 /// True if a limit, window, subquery or join may need only the first rows of a recursive query.

@@ -4,6 +4,7 @@ namespace nyala {
 
 void visit_children(Plan* plan, absl::FunctionRef<void(Plan*&)> visit) {
   check_stack_depth();
+  CHECK_FOR_INTERRUPTS();
   const auto visit_list = [&](List* children) {
     for (int index = 0; index < list_length(children); ++index) {
       auto* child = static_cast<Plan*>(list_nth(children, index));

@@ -1,8 +1,10 @@
 #include "gateway/read/planner/repeated_subqueries.h"
 
 #include <algorithm>
+#include <span>
 
 #include "gateway/postgres/column_types.h"
+#include "gateway/read/distributed/query_node.h"
 #include "gateway/read/executor/aggregate_node.h"
 #include "gateway/read/executor/row_scan_node.h"
 #include "gateway/read/planner/plan_tree.h"
@@ -176,6 +178,37 @@ List* list_sources(const PlannedStmt& statement, Plan* root) {
   return sources;
 }
 
+Plan* get_subplan(const PlannedStmt& statement, int plan_id) {
+  return static_cast<Plan*>(list_nth(statement.subplans, plan_id - 1));
+}
+
+/// The WITH queries that a subtree reads, also through others.
+struct CteInputs {
+  Bitmapset* plan_ids = nullptr;
+  /// Of those plans, and of the subtree itself.
+  List* sources = NIL;
+  List* nodes = NIL;
+};
+
+CteInputs find_cte_inputs(const PlannedStmt& statement, Plan* root) {
+  CteInputs inputs;
+  // The order of RETURNING is that of the writes.
+  if (statement.hasModifyingCTE) return inputs;
+  const auto add_plan = [&](Plan* plan) {
+    inputs.sources = list_concat(inputs.sources, list_sources(statement, plan));
+    visit_nodes(plan, [&](Plan* node) {
+      inputs.nodes = lappend(inputs.nodes, node);
+      if (IsA(node, CteScan))
+        inputs.plan_ids = bms_add_member(inputs.plan_ids, castNode(CteScan, node)->ctePlanId);
+    });
+  };
+  add_plan(root);
+  // A subplan follows those that it uses.
+  for (int id = -1; (id = bms_prev_member(inputs.plan_ids, id)) >= 0;)
+    add_plan(get_subplan(statement, id));
+  return inputs;
+}
+
 bool has_common_oid(const List* left, const List* right) {
   foreach_oid(id, left) {
     if (list_member_oid(right, id)) return true;
@@ -191,24 +224,59 @@ const Agg* find_agg_node(Plan* aggregation) {
   return reinterpret_cast<const Agg*>(aggregation);
 }
 
+/// Returns the columns of Nyala tables that the scans below `root` return, or else that their
+/// conditions use, as Lists of the table's OID and the attribute number. Omits floating-point ones.
+List* list_scanned_columns(const PlannedStmt& statement, Plan* root, bool uses_conditions) {
+  List* columns = NIL;
+  visit_nodes(root, [&](Plan* node) {
+    if (!is_custom_node(node, kRowScanMethods)) return;
+    const CustomScan& scan = *castNode(CustomScan, node);
+    const Oid table_id = rt_fetch(scan.scan.scanrelid, statement.rtable)->relid;
+    List* expressions = uses_conditions
+                            ? list_concat_copy(node->qual, unpack_description(scan).filters)
+                            : node->targetlist;
+    foreach_node(Var, column, pull_var_clause(reinterpret_cast<Node*>(expressions), 0)) {
+      if (column->vartype != FLOAT4OID && column->vartype != FLOAT8OID)
+        columns = lappend(columns, lappend_oid(lappend_oid(NIL, table_id), column->varattno));
+    }
+  });
+  return columns;
+}
+
+/// True if the conditions of `plain` may select the rows of one group of `grouped`. A total that is
+/// only divided among the groups stays on the servers.
+bool may_select_one_group(const PlannedStmt& statement, const Agg& plain, const Agg& grouped) {
+  // The planner removes the keys that a condition equates with a constant.
+  if (grouped.numCols == 0) return true;
+  const List* keys = list_scanned_columns(statement, grouped.plan.lefttree, false);
+  foreach_ptr(List, column, list_scanned_columns(statement, plain.plan.lefttree, true)) {
+    if (list_member(keys, column)) return true;
+  }
+  return false;
+}
+
 /// True if two aggregations of one table may compute a value from the same rows. The planner
 /// removes the unused columns of a copy, and adds conditions on its groups.
-bool may_aggregate_same_rows(Plan* left, Plan* right) {
+bool may_aggregate_same_rows(const PlannedStmt& statement, Plan* left, Plan* right) {
   if (!has_common_oid(list_ordered_aggregates(left), list_ordered_aggregates(right))) return false;
   const Agg* left_node = find_agg_node(left);
   const Agg* right_node = find_agg_node(right);
   if (left_node == nullptr || right_node == nullptr) return true;
   const bool has_groups = left_node->aggstrategy != AGG_PLAIN;
-  if (has_groups != (right_node->aggstrategy != AGG_PLAIN)) return false;
+  if (has_groups != (right_node->aggstrategy != AGG_PLAIN)) {
+    return may_select_one_group(statement, has_groups ? *right_node : *left_node,
+                                has_groups ? *left_node : *right_node);
+  }
   return has_groups || left_node->plan.lefttree->plan_rows == right_node->plan.lefttree->plan_rows;
 }
 
 /// Subqueries that select rows of one table must break ties in one way, even if they return
 /// different columns. Aggregations need to agree only with their copies.
-bool needs_agreement(Plan* left, const List* left_sources, Plan* right, const List* right_sources) {
+bool needs_agreement(const PlannedStmt& statement, Plan* left, const List* left_sources,
+                     Plan* right, const List* right_sources) {
   if (!has_common_oid(left_sources, right_sources)) return false;
   if (is_aggregation(left) != is_aggregation(right)) return false;
-  return !is_aggregation(left) || may_aggregate_same_rows(left, right);
+  return !is_aggregation(left) || may_aggregate_same_rows(statement, left, right);
 }
 
 Plan* make_projection(Plan* input) {
@@ -381,24 +449,77 @@ Plan* sort_subtrees(const PlannedStmt& statement, Plan* plan, const List* roots,
   return plan;
 }
 
-/// A function can use only the first row of such a result, as SELECT INTO does.
-bool has_sorted_result(const PlannedStmt& statement) {
-  return statement.commandType == CMD_SELECT && contains_node(statement.planTree, [](Plan* node) {
-           return IsA(node, Sort) || IsA(node, IncrementalSort);
+/// True if `plan` has at most one row, or equal rows.
+bool has_one_value(Plan* plan) {
+  if (is_aggregation(plan)) {
+    const Agg* node = find_agg_node(plan);
+    return node != nullptr && node->aggstrategy == AGG_PLAIN && node->groupingSets == NIL;
+  }
+  if (is_custom_node(plan, kQueryMethods)) return has_one_value(plan->lefttree);
+  return !contain_var_clause(reinterpret_cast<Node*>(plan->targetlist));
+}
+
+/// A function can use only the first row of a result, as SELECT INTO does, or depend on its order.
+bool has_ordered_result(const PlannedStmt& statement) {
+  return statement.commandType == CMD_SELECT && !has_one_value(statement.planTree) &&
+         contains_node(statement.planTree, [](Plan* node) {
+           return is_custom_node(node, kRowScanMethods) || IsA(node, CteScan);
          });
 }
 
-void sort_roots(PlannedStmt& statement, const List* roots, OrderUse result_use) {
-  if (roots == NIL) return;
+void sort_roots(PlannedStmt& statement, const RepeatedSubtrees& subtrees, OrderUse result_use) {
+  if (subtrees.roots == NIL) return;
   const Bitmapset* array_plan_ids = find_array_plan_ids(statement);
-  statement.planTree = sort_subtrees(statement, statement.planTree, roots, result_use);
+  statement.planTree = sort_subtrees(statement, statement.planTree, subtrees.roots, result_use);
   foreach_ptr(Plan, plan, statement.subplans) {
     if (plan == nullptr) continue;
     const int index = foreach_current_index(plan);
+    const bool is_ordered =
+        bms_is_member(index + 1, array_plan_ids) || bms_is_member(index + 1, subtrees.cte_plan_ids);
     lfirst(list_nth_cell(statement.subplans, index)) = sort_subtrees(
-        statement, plan, roots,
-        bms_is_member(index + 1, array_plan_ids) ? OrderUse::kDirect : OrderUse::kNone);
+        statement, plan, subtrees.roots, is_ordered ? OrderUse::kDirect : OrderUse::kNone);
   }
+}
+
+void add_cte_roots(const PlannedStmt& statement, const Bitmapset* plan_ids,
+                   RepeatedSubtrees& subtrees) {
+  subtrees.cte_plan_ids = bms_add_members(subtrees.cte_plan_ids, plan_ids);
+  for (int id = -1; (id = bms_next_member(plan_ids, id)) >= 0;) {
+    subtrees.roots = list_append_unique_ptr(subtrees.roots, get_subplan(statement, id));
+    subtrees.copied_roots =
+        list_append_unique_ptr(subtrees.copied_roots, get_subplan(statement, id));
+  }
+}
+
+/// A node whose result depends on the order of its input.
+struct DependentNode {
+  Plan* root;
+  List* sources;
+  List* input_nodes;
+  CteInputs ctes;
+};
+
+/// No node is a copy of its own input.
+bool is_copy(const PlannedStmt& statement, const DependentNode& left, const DependentNode& right) {
+  return needs_agreement(statement, left.root, left.sources, right.root, right.sources) &&
+         !list_member_ptr(left.input_nodes, right.root) &&
+         !list_member_ptr(right.input_nodes, left.root);
+}
+
+/// True if the nodes may be copies whose rows come from different WITH queries. All readers of one
+/// get its rows in the same order.
+bool is_copy_through_cte(const PlannedStmt& statement, const DependentNode& left,
+                         const DependentNode& right) {
+  return !bms_equal(left.ctes.plan_ids, right.ctes.plan_ids) &&
+         is_copy(statement,
+                 {left.root,
+                  left.ctes.sources,
+                  list_concat_copy(left.input_nodes, left.ctes.nodes),
+                  {}},
+                 {right.root,
+                  right.ctes.sources,
+                  list_concat_copy(right.input_nodes, right.ctes.nodes),
+                  {}});
 }
 
 }  // namespace
@@ -408,32 +529,38 @@ RepeatedSubtrees find_repeated_subtrees(const PlannedStmt& statement) {
   if (roots == NIL) return {};
   RepeatedSubtrees subtrees{.constant_parameters = find_constant_parameters(statement)};
   const List* callers = list_calling_nodes(statement);
-  List* sources = NIL;
-  List* inputs = NIL;
+  const std::span nodes(palloc_array(DependentNode, list_length(roots)), list_length(roots));
   foreach_ptr(Plan, root, roots) {
-    CHECK_FOR_INTERRUPTS();
-    sources = lappend(sources, list_sources(statement, root));
-    inputs = lappend(inputs, list_input_nodes(statement, root));
+    nodes[foreach_current_index(root)] = {root, list_sources(statement, root),
+                                          list_input_nodes(statement, root),
+                                          find_cte_inputs(statement, root)};
   }
-  foreach_ptr(Plan, root, roots) {
-    CHECK_FOR_INTERRUPTS();
-    const int index = foreach_current_index(root);
+  for (const DependentNode& node : nodes) {
     bool is_copied = false;
     foreach_ptr(Plan, caller, callers) {
-      is_copied |= list_nth(sources, index) != NIL &&
-                   (caller == root || !list_member_ptr(list_nth_node(List, inputs, index), caller));
+      CHECK_FOR_INTERRUPTS();
+      is_copied |= node.sources != NIL &&
+                   (caller == node.root || !list_member_ptr(node.input_nodes, caller));
     }
-    foreach_ptr(Plan, other, roots) {
-      const int other_index = foreach_current_index(other);
-      // No node is a copy of its own input.
-      is_copied = is_copied || (needs_agreement(root, list_nth_node(List, sources, index), other,
-                                                list_nth_node(List, sources, other_index)) &&
-                                !list_member_ptr(list_nth_node(List, inputs, index), other) &&
-                                !list_member_ptr(list_nth_node(List, inputs, other_index), root));
+    Bitmapset* cte_plan_ids = is_copied ? bms_copy(node.ctes.plan_ids) : nullptr;
+    for (const DependentNode& other : nodes) {
+      CHECK_FOR_INTERRUPTS();
+      is_copied = is_copied || is_copy(statement, node, other);
+      if ((is_copied && bms_equal(cte_plan_ids, node.ctes.plan_ids)) ||
+          !is_copy_through_cte(statement, node, other))
+        continue;
+      is_copied = true;
+      cte_plan_ids =
+          bms_join(cte_plan_ids, bms_difference(node.ctes.plan_ids, other.ctes.plan_ids));
     }
-    if (is_copied) subtrees.copied_roots = lappend(subtrees.copied_roots, root);
-    if (is_copied || !bms_is_subset(root->extParam, subtrees.constant_parameters)) {
-      subtrees.roots = lappend(subtrees.roots, root);
+    for (int id = -1; (id = bms_next_member(node.ctes.plan_ids, id)) >= 0;) {
+      if (!bms_is_subset(get_subplan(statement, id)->extParam, subtrees.constant_parameters))
+        cte_plan_ids = bms_add_member(cte_plan_ids, id);
+    }
+    add_cte_roots(statement, cte_plan_ids, subtrees);
+    if (is_copied) subtrees.copied_roots = lappend(subtrees.copied_roots, node.root);
+    if (is_copied || !bms_is_subset(node.root->extParam, subtrees.constant_parameters)) {
+      subtrees.roots = lappend(subtrees.roots, node.root);
     }
   }
   return subtrees;
@@ -449,17 +576,21 @@ int count_original_keys(const Sort& sort) {
 }
 
 void sort_repeated_inputs(PlannedStmt& statement) {
-  sort_roots(statement, find_repeated_subtrees(statement).roots, OrderUse::kNone);
+  sort_roots(statement, find_repeated_subtrees(statement), OrderUse::kNone);
 }
 
 bool depends_on_row_order(const PlannedStmt& statement) {
-  return has_sorted_result(statement) || list_dependent_nodes(statement) != NIL;
+  return has_ordered_result(statement) || list_dependent_nodes(statement) != NIL;
 }
 
 void sort_dependent_inputs(PlannedStmt& statement) {
+  const bool is_ordered = has_ordered_result(statement);
   List* roots = list_dependent_nodes(statement);
-  if (!has_sorted_result(statement)) return sort_roots(statement, roots, OrderUse::kNone);
-  sort_roots(statement, lappend(roots, statement.planTree), OrderUse::kDirect);
+  if (is_ordered) roots = lappend(roots, statement.planTree);
+  RepeatedSubtrees subtrees{.roots = list_copy(roots)};
+  foreach_ptr(Plan, root, roots)
+      add_cte_roots(statement, find_cte_inputs(statement, root).plan_ids, subtrees);
+  sort_roots(statement, subtrees, is_ordered ? OrderUse::kDirect : OrderUse::kNone);
 }
 
 }  // namespace nyala

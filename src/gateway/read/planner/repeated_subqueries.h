@@ -16,6 +16,8 @@ struct RepeatedSubtrees {
   List* roots = NIL;
   /// Those that must agree with another one.
   List* copied_roots = NIL;
+  /// The plan IDs of the WITH queries among the roots, whose readers depend on the order of rows.
+  Bitmapset* cte_plan_ids = nullptr;
   /// The PARAM_EXEC parameters that have one value during the statement.
   Bitmapset* constant_parameters = nullptr;
 };

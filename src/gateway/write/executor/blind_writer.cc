@@ -242,4 +242,9 @@ void BlindWriter::append_row() {
 
 void BlindWriter::flush_rows(bool can_defer) { writes_.buffer_blind_rows(*builder_, can_defer); }
 
+void BlindWriter::check_inserted_keys() {
+  builder_->options.is_predicted = builder_->options.is_plain_insert;
+  flush_rows();
+}
+
 }  // namespace nyala

@@ -22,6 +22,8 @@ class BlindWriter {
   /// These require C++ mode. append_row adds the operation that was evaluated last.
   void append_row();
   void flush_rows(bool can_defer = false);
+  /// Flushes the rows of a plain insert, and throws if one has a duplicate key.
+  void check_inserted_keys();
 
   /// True if an operation can skip an existing row.
   bool has_version_guard() const { return has_version_guard_; }

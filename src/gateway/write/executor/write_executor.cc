@@ -5,6 +5,11 @@
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/write_errors.h"
+#include "gateway/write/executor/speculative_evaluation.h"
+
+extern "C" {
+#include <optimizer/clauses.h>
+}
 
 namespace nyala {
 namespace {
@@ -123,6 +128,9 @@ void WriteExecutor::report_read(const StoredRead& read) {
 void WriteExecutor::set_returning_output(PlanState* node, Tuplestorestate* output) {
   pg_call([&] {
     returning_.initialize_projection(plan_.returning, writes_.get_relation(), node, output);
+    auto* clause = reinterpret_cast<Node*>(plan_.returning);
+    can_repeat_returning_ = plan_.command == WriteCommand::kInsert &&
+                            is_safe_to_speculate(clause) && !contain_subplans(clause);
   });
 }
 
@@ -144,6 +152,19 @@ bool WriteExecutor::evaluate_blind_row() {
   // The evaluation itself may be the first to read a table.
   return !needs_check() && pg_call([&] { return blind_writer_->evaluate_row(source_); }) &&
          !needs_check();
+}
+
+// In PostgreSQL, the error of a duplicate key precedes that of RETURNING.
+void WriteExecutor::return_blind_row() {
+  const auto add_result = [this] {
+    returning_.add_row(nullptr, source_.get_proposed_row());
+    return true;
+  };
+  if (can_repeat_returning_) {
+    if (pg_call([&] { return try_evaluation(add_result); })) return;
+    blind_writer_->check_inserted_keys();
+  }
+  pg_call(add_result);
 }
 
 void WriteExecutor::write_row(TupleTableSlot* source_slot) {
@@ -176,9 +197,7 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
       return;
   } else if (blind_writer_ && evaluate_blind_row()) {
     blind_writer_->append_row();
-    if (plan_.returning != NIL) {
-      pg_call([&] { returning_.add_row(nullptr, source_.get_proposed_row()); });
-    }
+    if (plan_.returning != NIL) return_blind_row();
     return;
   }
   if (!evaluated_writer_) {

@@ -40,6 +40,8 @@ class WriteExecutor final : public RunningWrite {
   bool register_key();
   /// Returns false if the current source row needs the EvaluatedWriter.
   bool evaluate_blind_row();
+  /// Evaluates RETURNING for the row that the BlindWriter has appended.
+  void return_blind_row();
   void flush_rows();
   void flush_rows_in_function();
 
@@ -48,6 +50,8 @@ class WriteExecutor final : public RunningWrite {
   StatementWrites writes_;
   SourceRow source_;
   ReturningRows returning_;
+  /// The statement is a plain insert, whose RETURNING clause can be evaluated twice.
+  bool can_repeat_returning_ = false;
   KeyIndex source_keys_;
   /// The error of buffering rows for a function, whose exception handler may have caught it.
   std::optional<SqlError> buffering_error_;
