@@ -158,7 +158,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
-- [`EXISTS` read ahead in an endless recursion](bugs/open/exists-reads-ahead-in-recursion.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
@@ -170,7 +169,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A moved tablet is unreachable while the masters are down (open)](bugs/fixed/replication/moved-tablet-is-unreachable-without-masters.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
-- [PostgreSQL 18.6 crashes on a constant grouping set in a policy of an inlined function (open)](bugs/open/postgresql-crashes-on-constant-grouping-sets.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [A repeated deletion loses a row whose last update has an unavailable value](bugs/fixed/ingest/repeated-deletion-loses-row-with-unavailable-value.md)
