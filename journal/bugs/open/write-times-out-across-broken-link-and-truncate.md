@@ -13,4 +13,7 @@ Seed 813097552 near 3b9978b4 needs no broken link. Its write waited 0.9 s behind
 **Narrowed.** [Queued writes](../fixed/producers/queued-writes-revisit-truncated-tablet.md) and [planned splits](../fixed/table-changes/planned-split-delays-truncation.md) added delays of their own.
 An earlier change of the route was not tried, because a loaded machine would then relay healthy links.
 
+A trace of the test has 0.94 s for the change of the route, 0.7 s until the masters list the new tablets, and 0.3 s for the lookup of the earlier attempt and the write.
+Skipping the last attempt at the removed tablet would save about 0.1 s. That would pass this schedule, but not the next, so it was not built.
+
 **Test.** `known_bug_a_write_times_out_if_a_truncation_follows_its_rerouting` in `tests/scenario/client/rerouting_test.cc`.

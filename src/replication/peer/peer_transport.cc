@@ -29,6 +29,8 @@ constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
 /// packet loss. After a long round trip, this many links with one and as many without one are
 /// probed.
 constexpr size_t kSuspectLinkCount = 4;
+/// Until the verdict, they are probed this much more often than those of a slow server.
+constexpr size_t kSuspectProbeFactor = 2;
 constexpr uint64_t kWalBytesPerSpaceMeasurement = 1 << 20;
 constexpr Duration kDelayUnit = std::chrono::microseconds(100);
 /// NTP slews a clock by up to 1/12.
@@ -379,6 +381,9 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.free_disk_bytes = uint64_t{header.free_disk_mib} << 20;
   peer.reported_round_trip = {decode_delay(header.round_trip.usual),
                               decode_delay(header.round_trip.peak)};
+  // Only the receiver of a late frame measures its delay if the frames behind it arrive with it.
+  if (slow_detector_.is_long_round_trip(peer.reported_round_trip.peak))
+    peer.suspect_tick_count = DelayHistory::kTickCount;
   peer.timing.server_id = peer.server_id;
   peer.timing.condition = std::min(header.condition, ServerCondition::kStalled);
   for (size_t resource = 0; resource < kResourceCount; ++resource) {
@@ -502,7 +507,7 @@ void PeerTransport::handle_tick(bool is_copying) {
   });
   update_clock_reference();
   compare_response_times(workers);
-  probe_links(kProbesPerTick, is_copying);
+  probe_links(kProbesPerTick * kSuspectProbeFactor, is_copying);
 }
 
 void PeerTransport::compare_response_times(const WorkerSample& workers) {
@@ -561,11 +566,11 @@ void PeerTransport::probe_links(size_t remaining_count, bool probes_all_links) {
     const bool needs_samples = counts_by_suspicion[is_suspect(peer)]++ < suspect_link_count;
     if (!is_slow && !probes_all_links && !needs_samples) continue;
     has_probed_link = true;
-    open_frame(peer);
+    if (remaining_count % kSuspectProbeFactor == 0 || (needs_samples && !is_slow)) open_frame(peer);
   }
   if (!has_probed_link || remaining_count == 1) return;
   environment_.get_loop().start_timer(
-      options_.failure_timeout / (kTicksPerFailureTimeout * kProbesPerTick),
+      options_.failure_timeout / (kTicksPerFailureTimeout * kProbesPerTick * kSuspectProbeFactor),
       [=, this] { probe_links(remaining_count - 1, probes_all_links); });
 }
 

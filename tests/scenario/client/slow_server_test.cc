@@ -124,6 +124,23 @@ TEST_P(PacketLossTest, a_server_with_idle_links_notices_its_packet_loss) {
   EXPECT_EQ(sum_metric("nyala_slow_server"), 1);
 }
 
+TEST_P(PacketLossTest, one_late_round_trip_starts_frequent_probes) {
+  cluster_options_.simulation.seed = GetParam();
+  start_servers(3);
+  SimulatedNode& node = find_timestamp_voter();
+  const auto count_frames = [&] { return node.get_metric("nyala_raft_sent_frames_total"); };
+  get_simulation().set_send_delay(node.get_host_name(), 100ms, 1);
+  wait_until([&, initial_count = count_frames()] { return count_frames() > initial_count; });
+  get_simulation().run_for(1ms);
+  get_simulation().set_send_delay(node.get_host_name(), 0ms, 0);
+  get_simulation().run_for(1s);
+  const double frame_count = count_frames();
+  get_simulation().run_for(1s);
+  EXPECT_EQ(sum_metric("nyala_slow_server"), 0);
+  // Two links, each of which needs about 128 frames to lose a few.
+  EXPECT_GT(count_frames() - frame_count, 2 * 120);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, PacketLossTest, testing::Range<uint64_t>(1, 9));
 
 TEST_F(SlowServerTest, no_leadership_moves_if_most_servers_are_slow) {
