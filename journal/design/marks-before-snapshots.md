@@ -38,6 +38,16 @@ Each poll of a waiter is a log entry, and a new waiter polled 64 times as often 
 
 The last two lines are within the machine's noise. The aim was a shorter tail, which it missed: the slowest block of 256 sessions took 10 to 14 s before, and 10 to 11 s afterwards.
 
+Two orders by age in the gateway alone did not shorten it either. Each block updated one row with `RETURNING` in 256 sessions for 25 s, at load averages of 60 to 90:
+
+| Waiters | Commits/s | Median, s | Slowest, s |
+|---|---|---|---|
+| Unchanged | 56, 91, 90 | 2.6, 1.7, 1.8 | 27, 18, 22 |
+| Poll up to 16 times as often as they age | 107, 68 | 1.6, 2.5 | 19, 27 |
+| First sleep for 0.7 of the session's usual wait | 133, 70 | 1.2, 2.5 | 16, 20 |
+
+The slowest block stays at 8 to 13 times the median. Neither was kept.
+
 ## What remains
 
 - Joins and scans without keys still get 40001 after a wait.

@@ -23,4 +23,6 @@ A write takes about 0.15 s, and the slowest of a run 0.9 to 1.5 s in 20 seeds. B
 
 **Fix.** None was tried. A successor could hold a write until it has opened, but that saves only the client's retry delay of up to 0.1 s, and neither the flush, the creation nor the election. In seed 818010423, writes that may have applied went to the truncated tablet once more before their lookup, which cost 0.3 s.
 
-**Test.** None. A steady stream of writes during a split of one tablet into 32, with those delays, had no timeout in eight seeds.
+Not counting these waits toward the timeout, as queries do, was rejected: callers use a write's timeout as a bound on its duration.
+
+**Test.** `known_bug_a_write_times_out_during_repeated_splits` in `tests/scenario/client/split_test.cc`. It needs longer delays: with 20 ms, such a stream had no timeout in eight seeds.

@@ -1,4 +1,6 @@
 // Each promise across the split of a tablet, under the schedule that would break it.
+#include <gtest/gtest-spi.h>
+
 #include <deque>
 
 #include "protocol/master_conversion.h"
@@ -404,6 +406,43 @@ TEST_F(SplitTest, waits_for_the_staged_rows_of_a_transaction) {
       [&](auto on_result) { transaction->commit_writes({}, on_result); }));
   wait_for_tablets(2);
   EXPECT_EQ(read_counts(), make_counts(0, kKeyCount, 1));
+}
+
+// journal/bugs/open/limits-of-splits.md
+TEST_F(SplitTest, known_bug_waits_for_the_staged_rows_of_a_dead_client) {
+  client_options_.max_transaction_buffer_bytes = 1;
+  start_split_cluster();
+  const auto transaction = client_->create_transaction();
+  check_ok(transaction->add_writes(table_, make_increments(0, kKeyCount)));
+  check_ok(run_operation<void>([&](auto on_result) { transaction->stage_writes(on_result); }));
+  get_simulation().get_machine("client").set_paused(true);
+  request_tablets(2);
+  get_simulation().run_for(2min);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(fetch_routes().tablets_size(), 2), "tablets_size");
+}
+
+// journal/bugs/open/write-times-out-during-repeated-splits.md
+TEST_F(SplitTest, known_bug_a_write_times_out_during_repeated_splits) {
+  cluster_options_.simulation.max_network_delay = 70ms;
+  cluster_options_.simulation.max_disk_delay = 70ms;
+  start_split_cluster();
+  session_ = client_->create_session(kProducerId);
+  size_t failure_count = 0;
+  const auto write_for = [&](Duration duration) {
+    const WriteBatch batch = make_increments(0, 20);
+    for (const MonotonicTime end_time = get_time() + duration; get_time() < end_time;) {
+      check_ok(session_->submit_write(
+          table_, {&batch, 1}, {.timeout = 2s},
+          [&](const auto& result) { failure_count += result.error.has_value(); }));
+      get_simulation().run_for(50ms);
+    }
+    wait_until([&] { return session_->get_unfinished_count() == 0; });
+  };
+  write_for(20s);
+  ASSERT_EQ(failure_count, 0);
+  request_tablets(32);
+  write_for(40s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(failure_count, 0), "failure_count");
 }
 
 TEST_F(SplitTest, proceeds_between_transactions_with_staged_rows) {
