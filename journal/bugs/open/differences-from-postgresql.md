@@ -21,5 +21,5 @@
 | Predictions continue (kept, despite the cost) | 31 s | 85 s | Right, but each error reads all written rows |
 | Every such error is 40001 | 4.5 s | 10 s | 1,887 of 2,000 real violations became 40001, and would in every retry |
 
-**Test.** `tests/known_bugs/test_differences_from_postgresql.py`, as expected failures, and
+**Test.** `tests/known_bugs/test_differences_from_postgresql.py`, as expected failures (none for the sums, whose difference depends on the order of the tablets' replies), and
 `test_an_error_of_a_conflict_is_40001_after_many_errors` in `tests/sql/transaction/test_rolled_back_locks.py`.

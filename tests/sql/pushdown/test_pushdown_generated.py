@@ -114,3 +114,21 @@ def test_generated_queries_obey_a_policy(sample_tables, seed):
             "DROP POLICY IF EXISTS generated ON samples;"
             " ALTER TABLE samples DISABLE ROW LEVEL SECURITY"
         )
+
+
+@pytest.mark.parametrize("kind", sorted(COMPOSITE_QUERIES.keys() - {"volatile"}))
+def test_generated_queries_agree_in_a_repeated_function(sample_tables, kind):
+    """Two calls in one statement make the function's queries sort their inputs."""
+    sample_tables.connection.execute(r"""
+        CREATE OR REPLACE FUNCTION list_rows(query text) RETURNS SETOF text STABLE LANGUAGE plpgsql
+        AS $$ DECLARE item record; BEGIN FOR item IN EXECUTE query LOOP
+            RETURN NEXT regexp_replace(item::text, '-0(?=[,)])', '0', 'g');
+        END LOOP; END $$""")
+    generator = QueryGenerator(kind)
+    for _ in range(2 * SEED_COUNT):
+        inner_query = generator.generate_composite_query(COMPOSITE_QUERIES[kind])
+        query = f"SELECT list_rows($query${inner_query}$query$), list_rows('SELECT 1') IS NULL"
+        query = f"SELECT list_rows FROM ({query}) s"
+        expected = sample_tables.get_expected_outcome(query)
+        if not isinstance(expected, str):
+            sample_tables.assert_same_outcome(query, expected)

@@ -7,8 +7,7 @@
 **Cause:** Both snapshots were tested with the time of the scan's transaction, and unchanged rows not at all.
 
 **Fix:** While a policy runs for a snapshot, the transaction's time is the physical part of its timestamp, but at most the current time. A policy that uses the clock gets
-[the second pass](removed-member-reads-new-rows.md). In the policy itself, `clock_timestamp()` and `statement_timestamp()` become `now()`. In a view or a function's body they remain current:
-the first cannot be set, and the catalog check identifies a statement by the second.
+[the second pass](removed-member-reads-new-rows.md). In the policy itself, `clock_timestamp()` and `statement_timestamp()` become `now()`. [In a function's body they remain current](../../open/policy-function-reads-current-clock.md).
 
 No fix exists for a setting. Its value belongs to the session that calls the scan, like an argument, and the earlier reader's value is not stored. The scan returns the exact difference under the given value.
 
