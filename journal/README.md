@@ -136,6 +136,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Checks of 0.5.0](results/checks-of-0.5.0.md)
 - [What the fixes after 0.3.0 cost](results/cost-of-the-fixes.md)
 - [What the timestamp tablet costs](results/cost-of-the-timestamps.md)
+- [Generated comparisons for the kinds of bug that 0.5.0 had](results/generated-comparisons.md)
 - [Histories with splits, indexes and several disks](results/histories-with-splits-and-indexes.md)
 - [Histories with views, consumers and version columns](results/histories-with-views-and-changes.md)
 - [Interfaces and components, up to 0.3.0](results/interfaces-and-components.md)
@@ -161,20 +162,19 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
+- [A non-atomic import that is repeated on another machine duplicates rows](bugs/open/import-repeated-elsewhere-duplicates-rows.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
-- [A moved tablet is unreachable while the masters are down (open)](bugs/fixed/replication/moved-tablet-is-unreachable-without-masters.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
-- [A repeated deletion loses a row whose last update has an unavailable value](bugs/fixed/ingest/repeated-deletion-loses-row-with-unavailable-value.md)
+- [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [An autocommit `setval` gives 40001 beside `ALTER TABLE` (open)](bugs/open/setval-conflicts-with-alter-table.md)
-- [A table that is restored alone lacks its partitions](bugs/fixed/backup/table-restore-loses-partitions.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write ignores another block's upsert that has returned](bugs/open/write-ignores-returned-upsert.md)

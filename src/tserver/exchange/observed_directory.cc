@@ -3,14 +3,16 @@
 namespace nyala {
 namespace {
 
-using ErrorObserver = std::function<void(const Error&)>;
-
 class ObservedCursor final : public BlockCursor {
  public:
-  ObservedCursor(std::unique_ptr<BlockCursor> cursor, const ErrorObserver& on_error)
-      : cursor_(std::move(cursor)), on_error_(on_error) {}
+  ObservedCursor(std::unique_ptr<BlockCursor> cursor, const CursorObserver& observer)
+      : cursor_(std::move(cursor)), observer_(observer) {}
 
-  Result<size_t> advance_block() override { return observe_result(cursor_->advance_block()); }
+  Result<size_t> advance_block() override {
+    Result<size_t> row_count = observe_result(cursor_->advance_block());
+    if (row_count) observer_.on_block(*row_count);
+    return row_count;
+  }
   BlockStatistics get_statistics(ColumnId column) override {
     return cursor_->get_statistics(column);
   }
@@ -30,18 +32,18 @@ class ObservedCursor final : public BlockCursor {
  private:
   template <class T>
   Result<T> observe_result(Result<T> result) const {
-    if (!result) on_error_(result.error());
+    if (!result) observer_.on_error(result.error());
     return result;
   }
 
   const std::unique_ptr<BlockCursor> cursor_;
-  const ErrorObserver& on_error_;
+  const CursorObserver& observer_;
 };
 
 class ObservedDirectory final : public BlockDirectory {
  public:
-  ObservedDirectory(std::unique_ptr<BlockDirectory> directory, ErrorObserver on_error)
-      : directory_(std::move(directory)), on_error_(std::move(on_error)) {}
+  ObservedDirectory(std::unique_ptr<BlockDirectory> directory, CursorObserver observer)
+      : directory_(std::move(directory)), observer_(std::move(observer)) {}
 
   Timestamp get_timestamp() const override { return directory_->get_timestamp(); }
   std::span<const BlockRange> get_ranges() const override { return directory_->get_ranges(); }
@@ -63,20 +65,20 @@ class ObservedDirectory final : public BlockDirectory {
   }
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override {
     return std::make_unique<ObservedCursor>(directory_->open_cursor(range, reads_all_keys),
-                                            on_error_);
+                                            observer_);
   }
 
  private:
   const std::unique_ptr<BlockDirectory> directory_;
-  const ErrorObserver on_error_;
+  const CursorObserver observer_;
 };
 
 }  // namespace
 
-std::unique_ptr<BlockDirectory> observe_errors(std::unique_ptr<BlockDirectory> directory,
-                                               ErrorObserver on_error) {
+std::unique_ptr<BlockDirectory> observe_cursors(std::unique_ptr<BlockDirectory> directory,
+                                                CursorObserver observer) {
   if (!directory) return nullptr;
-  return std::make_unique<ObservedDirectory>(std::move(directory), std::move(on_error));
+  return std::make_unique<ObservedDirectory>(std::move(directory), std::move(observer));
 }
 
 }  // namespace nyala

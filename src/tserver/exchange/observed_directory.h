@@ -1,4 +1,4 @@
-// Tells which tablet an error of a task's scan came from.
+// Reports the blocks and errors of a task's scan of one tablet.
 #pragma once
 
 #include <functional>
@@ -8,9 +8,15 @@
 
 namespace nyala {
 
-/// Returns a directory like `directory`, whose cursors pass each error to `on_error`, on any
-/// thread. It is null if `directory` is.
-std::unique_ptr<BlockDirectory> observe_errors(std::unique_ptr<BlockDirectory> directory,
-                                               std::function<void(const Error&)> on_error);
+/// Both functions are called on the threads that use the cursors.
+struct CursorObserver {
+  std::function<void(size_t row_count)> on_block;
+  std::function<void(const Error&)> on_error;
+};
+
+/// Returns a directory whose cursors report their blocks and errors to `observer`, or null for a
+/// null `directory`.
+std::unique_ptr<BlockDirectory> observe_cursors(std::unique_ptr<BlockDirectory> directory,
+                                                CursorObserver observer);
 
 }  // namespace nyala

@@ -179,9 +179,11 @@ Result<TaskTable> TaskJob::open_table(const TableNode& node) {
   if (reads_keys) selection.key_ranges = ranges;
   estimate_memory(table.schema, get_referenced_columns(node.plan), reads_keys);
   for (const ReadTarget* target : targets) {
-    table.directories.push_back(observe_errors(
+    table.directories.push_back(observe_cursors(
         target->snapshot->open_directory(selection),
-        [this, target](const Error& error) { std::ignore = attribute_error(*target, error); }));
+        {.on_block = [this](size_t row_count) { add_counters({.scanned_row_count = row_count}); },
+         .on_error = [this, target](
+                         const Error& error) { std::ignore = attribute_error(*target, error); }}));
   }
   return table;
 }

@@ -60,3 +60,22 @@ def test_written_rows_omit_marks_and_skipped_rows(small_cluster):
     for statement in (insertion, insertion, "BEGIN", "UPDATE items SET n = 1 RETURNING *", "END"):
         session.execute(statement)
     assert fetch_server_metrics(small_cluster, "tserver-0")["nyala_written_rows_total"] == 20
+
+
+def test_a_distributed_query_counts_the_rows_that_it_filters_out(small_cluster):
+    session = small_cluster.open_connection()
+    session.execute("CREATE TABLE trucks (id int PRIMARY KEY, speed int) WITH (tablets = 2)")
+    session.execute("INSERT INTO trucks SELECT n, n FROM generate_series(1, 10000) n")
+    session.execute("SET nyala.distributed_query_rows = 0")
+    query = (
+        "SELECT count(*) FROM trucks a JOIN trucks b ON a.id = b.speed + 100"
+        " WHERE a.speed % 100 = 0 AND b.speed % 50 = 0"
+    )
+    assert "NyalaQuery" in str(session.execute(f"EXPLAIN {query}").fetchall())
+
+    def fetch_row_count():
+        return fetch_server_metrics(small_cluster, "tserver-0")["nyala_scanned_rows_total"]
+
+    initial_count = fetch_row_count()
+    assert session.execute(query).fetchone() == (99,)
+    assert fetch_row_count() - initial_count >= 20000
