@@ -81,15 +81,20 @@ def check_truncation_during_creation(cluster, proxy):
     session, client = cluster.open_connection(), nyala.connect(cluster.directory)
     session.execute(f"CREATE TABLE other {definition}")
     client.open_table("other").upsert({"id": [1]})
-    proxy.release_time = creation_time = time.monotonic() + 4
+    creator = cluster.open_connection(options="-c statement_timeout=300ms")
+    creation_time = 0
+
+    def start_creation():
+        nonlocal creation_time
+        proxy.release_time = creation_time = time.monotonic() + 4
+        try_statement(creator, f"CREATE TABLE totals {definition}")
+        return "totals" in cluster.run_command("tables").stdout
+
+    wait_until(start_creation)
+    table = client.open_table("totals")
+    # The drop arrives a second after the creation.
+    proxy.release_time += 1
     with ThreadPoolExecutor() as executor:
-        creator = cluster.open_connection()
-        executor.submit(try_statement, creator, f"CREATE TABLE totals {definition}")
-        wait_until(lambda: "totals" in cluster.run_command("tables").stdout)
-        table = client.open_table("totals")
-        # The drop arrives a second after the creation.
-        time.sleep(0.3)
-        proxy.release_time += 1
         truncation = executor.submit(session.execute, "TRUNCATE totals")
         time.sleep(max(0, creation_time + 0.3 - time.monotonic()))
         send_increment(table)
