@@ -134,6 +134,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The baseline](results/baseline.md)
 - [Checks of 0.4.0](results/checks-of-0.4.0.md)
 - [Checks of 0.5.0](results/checks-of-0.5.0.md)
+- [What the fixes of 0.6.0 cost](results/cost-of-0.6.0.md)
 - [What the fixes after 0.3.0 cost](results/cost-of-the-fixes.md)
 - [What the timestamp tablet costs](results/cost-of-the-timestamps.md)
 - [Generated comparisons for the kinds of bug that 0.5.0 had](results/generated-comparisons.md)
@@ -167,9 +168,11 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
+- [Long scans and reads at a chosen timestamp bypass admission (open)](bugs/open/long-scans-bypass-admission.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
+- [A change scan misses the rows that `clock_timestamp()` in a policy's function has hidden (open)](bugs/open/policy-function-reads-current-clock.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
