@@ -1,12 +1,12 @@
 #include "interchange/backup/backup_manifest.h"
 
 #include <absl/strings/escaping.h>
+#include <google/protobuf/json/json.h>
 #include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include "client/restored_log.h"
 #include "protocol/ddl_entry.h"
-#include "protocol/message_json.h"
 
 namespace nyala {
 namespace {
@@ -20,7 +20,20 @@ std::string get_manifest_path(const std::string& directory) { return directory +
 
 Result<void> write_manifest(FileSystem& file_system, const std::string& directory,
                             const pb::BackupManifest& manifest) {
-  ASSIGN_OR_RETURN(const std::string json, encode_json(manifest));
+  // An earlier release rejects a field that it does not know, even with its default value.
+  std::string json;
+  const auto status = google::protobuf::json::MessageToJsonString(
+      manifest, &json, {.preserve_proto_field_names = true, .unquote_int64_if_possible = true});
+  if (!status.ok()) return make_error(ErrorCode::kInternal, "write_manifest: {}", status.message());
+  // The manual lists these, and other programs may expect them.
+  for (const auto& [name, size] :
+       {std::pair{"tables", manifest.tables_size()},
+        {"ddl_log", manifest.ddl_log_size()},
+        {"sequences", manifest.sequences_size()},
+        {"unconfirmed_sequence_ids", manifest.unconfirmed_sequence_ids_size()}}) {
+    if (size == 0)
+      json.insert(json.size() - 1, fmt::format(R"({}"{}":[])", json.size() > 2 ? "," : "", name));
+  }
   return write_metadata_file(file_system, get_manifest_path(directory), kManifestVersion, json);
 }
 
