@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "common/data/hidden_key.h"
 #include "ingest/kafka/kafka_consumer.h"
 #include "interchange/import/file_converter.h"
 
@@ -33,8 +34,8 @@ MessageDecoder::MessageDecoder(const DecoderTarget& target, const DecoderOptions
     : target_(target),
       options_(options),
       row_(target.table, target.ignores_sql_rules),
-      write_kind_(row_.get_schema().key_columns.empty() ? OperationKind::kInsert
-                                                        : OperationKind::kUpsert),
+      write_kind_(has_hidden_key(target.table->schema) ? OperationKind::kInsert
+                                                       : OperationKind::kUpsert),
       converted_texts_(row_.get_schema().columns.size()) {
   const Schema& schema = row_.get_schema();
   const auto& rules = get_table()->sql_rules.column_types;

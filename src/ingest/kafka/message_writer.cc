@@ -30,6 +30,11 @@ Result<void> check_sql_rules(const Table& table) {
                     allowed.error().message);
 }
 
+bool has_enum_column(const Table& table) {
+  return std::ranges::any_of(table.sql_rules.column_types,
+                             [](const auto& type) { return type.type_name.starts_with("enum"); });
+}
+
 /// Returns the constant default of the version column, or NULL.
 Result<Value> fetch_default_version(ChangeSink& sink, const Table& table) {
   const ColumnId id = table.schema.version_column;
@@ -74,10 +79,10 @@ Result<void> MessageWriter::adopt_table(Result<TableHandle> table) {
 }
 
 Result<bool> MessageWriter::try_refresh_table() {
-  // Otherwise the tablets accept a definition in which a name denotes another column, or the
-  // decoder skips the values of a new one.
+  // Otherwise the tablets accept a definition in which a name denotes another column or enum value,
+  // or the decoder skips the values of a new column.
   if (!sink_.is_feature_enabled(Feature::kReusedNameChecks) ||
-      options_.decoder.ignores_unknown_columns) {
+      options_.decoder.ignores_unknown_columns || has_enum_column(*target_.table)) {
     RETURN_IF_ERROR(adopt_table(sink_.open_table(target_.table->name)));
     return true;
   }
@@ -106,15 +111,17 @@ Result<std::optional<Error>> MessageWriter::find_foreign_position(const KafkaPos
   std::optional<TableHistory> history;
   for (const auto& [partition, position] : positions) {
     const PositionTarget& stored = position.target;
-    // A position that was restored along with its table has the IDs of the backup.
-    if (stored == current || stored.cluster_id != current.cluster_id ||
-        stored.position_table_id != current.position_table_id) {
-      continue;
-    }
+    if (stored == current || stored.table_id == 0) continue;
     if (!history) {
       ASSIGN_OR_RETURN(history, TableHistory::fetch_history(sink_));
     }
-    if (history->is_successor(current.table_id, stored.table_id)) continue;
+    // A restored position has the IDs of its backup.
+    const bool is_restored = stored.cluster_id != current.cluster_id ||
+                             stored.position_table_id != current.position_table_id;
+    if (is_restored ? history->has_same_origin(current.table_id, current.position_table_id)
+                    : history->is_successor(current.table_id, stored.table_id)) {
+      continue;
+    }
     return Error{
         ErrorCode::kInvalidArgument,
         fmt::format(

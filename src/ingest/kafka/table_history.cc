@@ -54,12 +54,18 @@ Result<TableHistory> TableHistory::fetch_history(ChangeSink& sink) {
       // A restore's entry drops its staging table, and creates it again under its final name.
       table.removal_index = change.has_drop_table() ? index : SIZE_MAX;
       if (change.has_drop_table()) continue;
-      table.is_restored |= change.create_table().is_staging();
       const std::string& name =
           change.has_rename_table() ? change.rename_table() : applied.table().name();
+      // The name of a staging table has the backup's snapshot, and then the table's former ID.
+      if (change.create_table().is_staging() && table.backup_id.empty())
+        table.backup_id = name.substr(0, name.rfind('_'));
       table.names.insert(name);
       const uint64_t holder_id = std::exchange(ids_by_name[name], id);
       if (holder_id != id) table.is_recreated = holder_id != 0 && change.has_create_table();
+      if (change.has_rename_table()) {
+        for (const uint64_t former_id : history.list_ids(id))
+          history.tables_.at(former_id).is_recreated = false;
+      }
       if (holder_id == 0 || holder_id == id || table.is_rewrite ||
           history.tables_.at(holder_id).removal_index < table.creation_index) {
         continue;
@@ -76,12 +82,27 @@ bool TableHistory::is_successor(uint64_t table_id, uint64_t previous_id) const {
   // Two tables that have swapped their names are each other's predecessors.
   for (std::set<uint64_t> visited_ids; table_id != previous_id;) {
     const TableRecord& table = tables_.at(table_id);
-    if (table.is_restored || (table.is_recreated && !table.is_rewrite)) return false;
+    if (!table.backup_id.empty() || (table.is_recreated && !table.is_rewrite)) return false;
     if (table.predecessor_id == 0 || !visited_ids.insert(table_id).second)
       return table.creation_index <= tables_.at(previous_id).removal_index;
     table_id = table.predecessor_id;
   }
   return true;
+}
+
+bool TableHistory::has_same_origin(uint64_t table_id, uint64_t other_id) const {
+  std::string backup_id;
+  for (const uint64_t id : list_ids(other_id)) {
+    if (backup_id.empty() && tables_.contains(id)) backup_id = tables_.at(id).backup_id;
+  }
+  if (backup_id.empty()) return true;
+  const std::set<std::string> names = list_names(table_id);
+  return std::ranges::any_of(tables_, [&](const auto& entry) {
+    const auto& [id, table] = entry;
+    return table.backup_id == backup_id &&
+           std::ranges::find_first_of(table.names, names) != table.names.end() &&
+           is_successor(table_id, id);
+  });
 }
 
 std::vector<uint64_t> TableHistory::list_ids(uint64_t table_id) const {

@@ -35,6 +35,10 @@ class IngestSession {
     RETURN_IF_ERROR(recover_state());
     Result<void> result = advance_tables();
     if (!ambiguous_oids_.empty()) RETURN_IF_ERROR(mark_stale(ambiguous_oids_));
+    // The error may stem from a table that a user has just dropped or renamed.
+    if (!result && !needs_new_session(result.error()) &&
+        result.error().code != ErrorCode::kCancelled)
+      RETURN_IF_ERROR(catalog_.poll_table_names(tables_));
     return result;
   }
 
@@ -338,7 +342,7 @@ class IngestSession {
     }
     ASSIGN_OR_RETURN(const uint64_t change_count,
                      applier.stage_transactions(transactions, uses_gateway));
-    RETURN_IF_ERROR(std::ranges::any_of(transactions, is_truncation)
+    RETURN_IF_ERROR(std::ranges::any_of(transactions, has_truncation)
                         ? catalog_.check_table_names(tables_)
                         : catalog_.poll_table_names(tables_));
     store_.stage_last_commit(transactions.back().commit);

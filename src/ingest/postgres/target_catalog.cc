@@ -115,11 +115,21 @@ Result<uint64_t> TargetCatalog::fetch_catalog_version(Duration timeout) {
 Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandle>& tables) {
   // The timeout covers an election of the masters.
   constexpr std::chrono::seconds kPollTimeout(5);
-  constexpr std::chrono::seconds kUnavailablePollInterval(10);
-  if (tables.empty() || std::chrono::steady_clock::now() < next_poll_time_) return {};
+  constexpr std::chrono::milliseconds kProbeWait(20);
+  if (tables.empty()) return {};
+  BlockingClient& client = sink_.get_client();
+  if (!pending_probe_.expired()) {
+    const auto deadline = std::chrono::steady_clock::now() + kProbeWait;
+    client.wait_until(
+        [&] { return pending_probe_.expired() || std::chrono::steady_clock::now() >= deadline; });
+    if (!pending_probe_.expired()) return {};
+  }
   const Result<uint64_t> version = fetch_catalog_version(kPollTimeout);
   if (!version && is_transient_error(version.error())) {
-    next_poll_time_ = std::chrono::steady_clock::now() + kUnavailablePollInterval;
+    const auto probe = std::make_shared<bool>();
+    pending_probe_ = probe;
+    client.get_async_client().open_table(sink_.get_position_table().id,
+                                         [probe](const Result<TableHandle>&) {});
     return {};
   }
   RETURN_IF_ERROR(version);

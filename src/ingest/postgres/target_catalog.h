@@ -43,7 +43,9 @@ class TargetCatalog {
   std::optional<PostgresConnection> connection_;
   /// That of the last successful check_table_names.
   std::optional<uint64_t> checked_catalog_version_;
-  std::chrono::steady_clock::time_point next_poll_time_;
+  /// A call that waits for unavailable masters. Its callback owns this, so it expires with the
+  /// call.
+  std::weak_ptr<void> pending_probe_;
 };
 
 }  // namespace nyala

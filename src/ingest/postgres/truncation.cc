@@ -17,14 +17,18 @@ Result<void> stage_deletion_of_all_rows(ChangeSink& sink, const TableHandle& tab
   }
 }
 
-bool is_truncation(const SourceTransaction& transaction) {
-  bool has_truncation = false;
+bool has_truncation(const SourceTransaction& transaction) {
   for (ByteReader reader(transaction.messages.bytes.get_view()); !reader.is_at_end();) {
-    const MessageKind kind = get_message_kind(reader.read_string());
-    if (is_row_change(kind)) return false;
-    has_truncation |= kind == MessageKind::kTruncate;
+    if (get_message_kind(reader.read_string()) == MessageKind::kTruncate) return true;
   }
-  return has_truncation;
+  return false;
+}
+
+bool is_truncation(const SourceTransaction& transaction) {
+  for (ByteReader reader(transaction.messages.bytes.get_view()); !reader.is_at_end();) {
+    if (is_row_change(get_message_kind(reader.read_string()))) return false;
+  }
+  return has_truncation(transaction);
 }
 
 Result<bool> has_many_rows(ChangeSink& sink, std::span<const TargetTable* const> tables) {

@@ -13,6 +13,8 @@ Result<void> stage_deletion_of_all_rows(ChangeSink& sink, const TableHandle& tab
 
 /// True if `transaction` has a truncation and no other change.
 bool is_truncation(const SourceTransaction& transaction);
+/// The same, whatever else it changes.
+bool has_truncation(const SourceTransaction& transaction);
 /// True if deleting the rows of `tables` would delay the stream and their readers for seconds.
 Result<bool> has_many_rows(ChangeSink& sink, std::span<const TargetTable* const> tables);
 /// Commits TRUNCATE and `position` on a gateway, in a time that does not depend on the row count.

@@ -175,3 +175,11 @@ def test_flags_ignore_sql_rules_and_unknown_columns(cluster, create_stream):
         stream.send_messages([{"id": key, "extra": 5}])
         stream.wait_for_commit(process)
     assert stream.list_rows() == [(0, None), (1, 5)]
+
+
+def test_table_with_ranges_and_without_a_key_takes_every_object(cluster, create_stream):
+    stream = create_stream(cluster, "(day int NOT NULL, kind text) PARTITION BY RANGE (day)")
+    stream.run_sql("SELECT nyala.add_range_partition('$table', 0, 9)")
+    stream.ingest_messages([{"day": day, "kind": "a"} for day in (1, 1, 9)])
+    assert stream.list_rows() == [(1, "a"), (1, "a")]
+    assert stream.list_dead_letters("message_offset") == [(2,)]

@@ -1,6 +1,7 @@
 """A position belongs to one cluster, table and topic, and exists from a partition's first claim."""
 
 import random
+import time
 from itertools import pairwise
 
 import pytest
@@ -84,6 +85,62 @@ def test_position_continues_in_the_successors_of_its_table(cluster, create_strea
     stream.send_messages([{"id": 4}], partition=1)
     stream.ingest_messages([])
     assert stream.list_rows() == [(index,) for index in range(5)]
+
+
+def test_position_follows_repeated_swaps_with_a_rewritten_copy(cluster, create_stream):
+    stream = create_stream(cluster, "(id int PRIMARY KEY)")
+    process = stream.start_ingest()
+    for key in range(3):
+        stream.send_messages([{"id": key}])
+        stream.wait_for_commit(process)
+        stream.run_sql("CREATE TABLE $table_copy AS TABLE $table")
+        stream.run_sql("ALTER TABLE $table_copy ADD PRIMARY KEY (id)")
+        stream.run_sql("DROP TABLE $table; ALTER TABLE $table_copy RENAME TO $table")
+    assert stream.list_rows() == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("replacement", ["earlier_backup", "new_table", "same_backup", "rewrite"])
+def test_restored_positions_need_the_table_of_their_backup(
+    create_cluster, create_stream, tmp_path, replacement
+):
+    source, target = (
+        create_cluster(masters=1, tservers=1, memory_limit="256MiB") for _ in range(2)
+    )
+    stream = create_stream(source, "(id int)")
+    for key, name in enumerate(["earlier_backup", "same_backup"]):
+        stream.ingest_messages([{"id": key}])
+        source.run_command("backup", tmp_path / name)
+    target.run_command("restore", tmp_path / "same_backup")
+    stream.cluster, stream.connection = target, target.open_connection()
+    is_rewrite = replacement == "rewrite"
+    stream.run_sql("ALTER TABLE $table ALTER id TYPE bigint" if is_rewrite else "DROP TABLE $table")
+    if replacement == "new_table":
+        stream.run_sql("CREATE TABLE $table (id int)")
+    elif not is_rewrite:
+        target.run_command("restore", tmp_path / replacement, stream.name)
+    if replacement in ("earlier_backup", "new_table"):
+        assert "restored or created again" in stream.start_ingest().wait_for_failure()
+    else:
+        stream.ingest_messages([{"id": 2}])
+        assert stream.list_rows() == [(0,), (1,), (2,)]
+
+
+def test_enum_label_is_not_resolved_without_the_masters(create_cluster, create_stream):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
+    cluster.open_connection().execute("CREATE TYPE plan AS ENUM ('premium')")
+    stream = create_stream(cluster, "(id int PRIMARY KEY, plan plan)")
+    process = stream.start_ingest()
+    stream.send_messages([{"id": 1, "plan": "premium"}])
+    stream.wait_for_commit(process)
+    stream.run_sql("ALTER TYPE plan RENAME VALUE 'premium' TO 'legacy'")
+    stream.run_sql("ALTER TYPE plan ADD VALUE 'premium'")
+    cluster.pause_nodes("master-0")
+    stream.send_messages([{"id": 2, "plan": "premium"}])
+    # Longer than the writer waits for the definition of a table without an enum.
+    time.sleep(8)
+    cluster.resume_nodes("master-0")
+    stream.wait_for_commit(process)
+    assert stream.list_rows() == [(1, "legacy"), (2, "premium")]
 
 
 @pytest.mark.parametrize(

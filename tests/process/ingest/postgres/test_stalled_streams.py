@@ -165,6 +165,36 @@ def test_stream_continues_without_the_masters(create_cluster, private_server):
         cluster.start_nodes("master-0")
 
 
+def test_table_that_is_renamed_after_an_outage_leaves_the_stream(create_cluster, private_server):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
+    with open_replication(cluster, private_server) as replication:
+        replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY)")
+        replication.replace_publication("FOR TABLE t")
+        process = replication.start_following()
+        assert replication.run_on_target("TABLE t") == []
+        cluster.pause_nodes("master-0")
+        replication.run_on_source("INSERT INTO t VALUES (1)")
+        process.wait_for_output("events=1 ")
+        cluster.resume_nodes("master-0")
+        replication.run_on_target("ALTER TABLE t RENAME TO archive")
+        replication.run_on_source("TRUNCATE t; INSERT INTO t VALUES (2)")
+        process.wait_until(lambda: replication.list_target_tables() == ["archive", "t"])
+        assert replication.run_on_target("TABLE archive") == [(1,)]
+
+
+def test_table_that_is_dropped_during_a_reload_is_copied_again(replication):
+    replication.run_on_source("""
+        CREATE TABLE large (id int PRIMARY KEY); CREATE TABLE small (id int PRIMARY KEY);
+        INSERT INTO large SELECT generate_series(1, 500000); INSERT INTO small VALUES (1)""")
+    process = replication.start_following()
+    replication.run_on_source(
+        f"ALTER PUBLICATION {replication.name} SET (publish = 'insert, update, delete, truncate')"
+    )
+    process.wait_for_output("reloading", 2)
+    replication.run_on_target("DROP TABLE small")
+    replication.assert_replicated(process, "small")
+
+
 @pytest.mark.timeout(600 + STAGING_TIMEOUT_SECONDS)
 def test_reload_outlasts_the_staging_timeout(create_cluster, private_server):
     cluster = create_cluster(masters=1, tservers=1, memory_limit="1GiB")
