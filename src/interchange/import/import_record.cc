@@ -27,8 +27,8 @@ Result<fs::path> find_record_directory() {
   return make_error(ErrorCode::kNotFound, "neither XDG_STATE_HOME nor HOME is set");
 }
 
-uint64_t hash_import(const Table& table, std::span<const InputFile> files) {
-  std::string identity = fmt::format("{} {}", table.cluster_id, table.id);
+uint64_t hash_import(const Table& table, TableId original_id, std::span<const InputFile> files) {
+  std::string identity = fmt::format("{} {}", table.cluster_id, original_id);
   for (const InputFile& file : files) {
     std::error_code error;
     identity += fmt::format(" {:?} {} {}", fs::canonical(file.path, error).string(),
@@ -50,12 +50,13 @@ Result<void> sync_directory(const fs::path& path) {
 }  // namespace
 
 Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& table,
+                                                                TableId original_id,
                                                                 std::span<const InputFile> files) {
   ASSIGN_OR_RETURN(const fs::path directory, find_record_directory());
   std::error_code error;
   fs::create_directories(directory, error);
   if (error) return describe_failure(directory, error.value());
-  const uint64_t hash = hash_import(table, files);
+  const uint64_t hash = hash_import(table, original_id, files);
   for (size_t index = 0;; ++index) {
     auto record = std::make_unique<ImportRecord>();
     record->path_ = directory / fmt::format("{:016x}.{}", hash, index);
@@ -83,12 +84,21 @@ Result<bool> ImportRecord::lock_record() {
 }
 
 Result<void> ImportRecord::load_or_store_key() {
-  constexpr ssize_t kKeyBytes = sizeof first_key_;
-  const ssize_t read_bytes = pread(descriptor_, first_key_.data(), kKeyBytes, 0);
+  const ssize_t read_bytes = pread(descriptor_, &contents_, sizeof contents_, 0);
   if (read_bytes < 0) return describe_failure(path_);
-  is_repetition_ = read_bytes == kKeyBytes;
-  if (!is_repetition_) first_key_ = generate_hidden_key();
-  if (pwrite(descriptor_, first_key_.data(), kKeyBytes, 0) != kKeyBytes || fsync(descriptor_) != 0)
+  is_repetition_ = read_bytes == sizeof contents_;
+  if (!is_repetition_) contents_ = {generate_hidden_key()};
+  return store_contents();
+}
+
+Result<void> ImportRecord::record_partial_import(const Table& table) {
+  contents_.partial_table_id = table.id.value;
+  return store_contents();
+}
+
+Result<void> ImportRecord::store_contents() {
+  if (pwrite(descriptor_, &contents_, sizeof contents_, 0) != sizeof contents_ ||
+      fsync(descriptor_) != 0)
     return describe_failure(path_);
   return sync_directory(path_.parent_path());
 }

@@ -17,26 +17,41 @@ class ImportRecord {
  public:
   /// Opens the record of an unfinished import of the same unchanged `files` into `table`, or
   /// creates one. Locks it until destruction, so a concurrent import gets a record of its own.
-  static Result<std::unique_ptr<ImportRecord>> open_record(const Table& table,
+  /// `original_id` is the table's ID before its rewrites.
+  static Result<std::unique_ptr<ImportRecord>> open_record(const Table& table, TableId original_id,
                                                            std::span<const InputFile> files);
   ~ImportRecord();
 
   bool is_repetition() const { return is_repetition_; }
+  /// True if a rewrite may have kept some rows of the earlier run, under new hidden keys.
+  bool has_unrecognizable_rows(const Table& table) const {
+    return contents_.partial_table_id != 0 && contents_.partial_table_id != table.id.value;
+  }
+  /// Must precede the first write that is not atomic.
+  Result<void> record_partial_import(const Table& table);
+  const std::filesystem::path& get_path() const { return path_; }
   /// The argument of FileConverter::set_first_hidden_key for files[file_index].
   std::array<int64_t, 2> get_first_key(size_t file_index) const {
-    return {first_key_[0], first_key_[1] ^ static_cast<int64_t>(file_index)};
+    return {contents_.first_key[0], contents_.first_key[1] ^ static_cast<int64_t>(file_index)};
   }
   /// Makes the next import of the files add their rows again.
   Result<void> remove_record();
 
  private:
+  struct Contents {
+    std::array<int64_t, 2> first_key{};
+    /// The table to which a run has written without a transaction, or 0.
+    uint64_t partial_table_id = 0;
+  };
+
   /// Returns false if a running import has the record at `path_`.
   Result<bool> lock_record();
   Result<void> load_or_store_key();
+  Result<void> store_contents();
 
   std::filesystem::path path_;
   int descriptor_ = -1;
-  std::array<int64_t, 2> first_key_{};
+  Contents contents_;
   bool is_repetition_ = false;
 };
 

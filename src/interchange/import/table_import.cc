@@ -218,16 +218,42 @@ Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
                     result.rejected_row->outcome);
 }
 
+/// Returns the ID that the table had before its rewrites. Requires cluster version 6 for those.
+Result<TableId> fetch_original_id(BlockingClient& client, const Table& table) {
+  pb::GetTableRequest request;
+  request.set_table_id(table.id.value);
+  ASSIGN_OR_RETURN(
+      const pb::GetTableResponse response,
+      call_master(client, kGetTableMethod, request, client.get_options().client.default_timeout));
+  const uint64_t original_id = response.table().original_table_id();
+  return original_id != 0 ? TableId{original_id} : table.id;
+}
+
 /// Gives the converters the hidden keys of an unfinished import of the same files. Returns nullptr
 /// if the table has a primary key, or if no record can be stored.
-std::unique_ptr<ImportRecord> record_import(ImportPlan& plan, const ProgressObserver& observer) {
+Result<std::unique_ptr<ImportRecord>> record_import(BlockingClient& client, ImportPlan& plan,
+                                                    bool is_atomic,
+                                                    const ProgressObserver& observer) {
   if (!has_hidden_key(plan.schema)) return nullptr;
-  auto record = ImportRecord::open_record(*plan.table, plan.files);
+  ASSIGN_OR_RETURN(const TableId original_id, fetch_original_id(client, *plan.table));
+  auto record = ImportRecord::open_record(*plan.table, original_id, plan.files);
   if (!record) {
     observer.report_notice(fmt::format("a repetition of this import will not be recognized: {}",
                                        record.error().message));
     return nullptr;
   }
+  if ((*record)->has_unrecognizable_rows(*plan.table)) {
+    ASSIGN_OR_RETURN(const ScanResult rows, client.collect_rows(plan.table, {.limit = 1}));
+    if (std::ranges::any_of(rows.batches, [](const auto& batch) { return batch.row_count > 0; })) {
+      return make_error(
+          ErrorCode::kConflict,
+          "table \"{}\" was rewritten after an unfinished import of these files, whose "
+          "rows would be added again. Delete those rows, and then the file {}\n"
+          "Nothing was imported.",
+          plan.table_name, (*record)->get_path().string());
+    }
+  }
+  if (!is_atomic) RETURN_IF_ERROR((*record)->record_partial_import(*plan.table));
   if ((*record)->is_repetition())
     observer.report_notice("this repeats an unfinished import, whose rows are not added again");
   for (size_t index = 0; index < plan.converters.size(); ++index)
@@ -290,16 +316,18 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
     summary.created_schema = remove_hidden_key(plan->schema);
   }
   const bool is_keyless = has_hidden_key(plan->schema);
-  const std::unique_ptr<ImportRecord> record = record_import(*plan, observer);
-  std::string_view retry_advice = "Repeating the command is safe.";
-  if (is_keyless) {
-    retry_advice =
-        record ? "Repeating the command with the unchanged files on this machine is safe."
-               : "The table has no primary key, so repeating the command would duplicate them.";
-  }
   // A transaction counts the encoded rows, which can be larger than their columns.
   const bool is_atomic = options.is_atomic.value_or(
       is_keyless && fits_transaction({plan->size.row_count, 2 * plan->size.size_bytes}));
+  ASSIGN_OR_RETURN(const std::unique_ptr<ImportRecord> record,
+                   record_import(client, *plan, is_atomic, observer));
+  std::string_view retry_advice = "Repeating the command is safe.";
+  if (is_keyless) {
+    retry_advice =
+        record ? "Repeating the command with the unchanged files on this machine is safe, unless "
+                 "the table was rewritten."
+               : "The table has no primary key, so repeating the command would duplicate them.";
+  }
   RETURN_IF_ERROR(load_files(client, *plan, is_atomic, retry_advice, observer));
   if (const Result<void> removed = record ? record->remove_record() : Result<void>(); !removed)
     return add_context(removed.error(), "all rows were imported, but its record remains");

@@ -208,6 +208,28 @@ def test_a_killed_import_can_be_repeated(cluster, connection, tmp_path, options,
     assert connection.execute(count_query).fetchone() == (4 * row_count, row_count)
 
 
+def test_a_repetition_after_a_rewrite_is_rejected(cluster, connection, tmp_path, state_directory):
+    row_count = 1_000_000
+    table, path = create_table(connection, "id int"), tmp_path / "rows.csv"
+    pd.DataFrame({"id": range(row_count)}).to_csv(path, index=False)
+    arguments = ["import", table, path, "--no-atomic"]
+    command = [BUILD_DIRECTORY / "bin" / "nyala", *arguments, "--dir", cluster.directory]
+    count_query = f"SELECT count(*) FROM {table}"
+    # Only an import that has ended leaves no record.
+    while not any(state_directory.glob("nyala/imports/*")):
+        connection.execute(f"TRUNCATE {table}")
+        with subprocess.Popen(command) as process:
+            while process.poll() is None and not connection.execute(count_query).fetchone()[0]:
+                pass
+            process.kill()
+        assert process.returncode <= 0
+    connection.execute(f"ALTER TABLE {table} ALTER id TYPE bigint")
+    assert_rejected(cluster, arguments, "was rewritten after an unfinished import")
+    connection.execute(f"TRUNCATE {table}")
+    cluster.run_command(*arguments)
+    assert connection.execute(count_query).fetchone() == (row_count,)
+
+
 def test_an_import_needs_no_state_directory(cluster, connection, write_file, state_directory):
     state_directory.touch()
     table = create_table(connection, "id int, city text")
