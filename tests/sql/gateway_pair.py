@@ -42,7 +42,14 @@ class GatewayPair:
 
     def read_column(self, table_name, column_index):
         """Returns the sorted values, without the help of a gateway."""
-        return sorted(self.open_table(table_name).scan().read_all()[column_index].to_pylist())
+        try:
+            rows = self.open_table(table_name).scan().read_all()
+        except nyala.Error as error:
+            # A swap can commit between the opening of the table and its scan.
+            if error.code != "NOT_FOUND":
+                raise
+            rows = self.open_table(table_name).scan().read_all()
+        return sorted(rows[column_index].to_pylist())
 
     def start_call(self, function, *arguments):
         """Returns the future of a call that has had time to finish, unless it blocks."""
