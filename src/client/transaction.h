@@ -46,6 +46,9 @@ struct CommitOptions {
   /// rows.
   std::optional<Duration> timeout;
   Duration max_timeout_extension = Duration::max();
+  /// If set, the wait for a table that an open transaction with DDL has locked extends `timeout`
+  /// likewise, and ends the call with kTimedOut after this time.
+  std::optional<Duration> lock_timeout;
   /// Fills CommitResult::outcomes, which costs memory for each row.
   bool reports_row_outcomes = false;
   /// If a row is rejected, the tablets reserve the keys of the checked rows for this object's next
@@ -54,6 +57,9 @@ struct CommitOptions {
   bool reserves_rejected_keys = false;
   /// Extends that reservation to all keys of the tablets with checked rows.
   bool reserves_all_keys = false;
+  /// Commits nothing, and reserves all keys of the tablets of lock_tablets likewise, as a lock of a
+  /// transaction with DDL. The call waits for the earlier work on them, within `lock_timeout`.
+  bool only_reserves_tablets = false;
   /// If this is longer, the client renews that reservation for so long while it runs.
   Duration reservation_duration{};
   /// If set, any thread of the client calls it before each renewal, and false ends the renewals.
@@ -114,7 +120,7 @@ class Transaction {
   /// timestamp on, they serve no snapshot and take no write. Requires decide_in_catalog.
   virtual void remove_tablets(const TableHandle& table) = 0;
   /// Makes the tablets that `table` lists vote. The commit fails with kConflict if one of their
-  /// rows has changed after `unchanged_since`. Requires decide_in_catalog.
+  /// rows has changed after `unchanged_since`. Requires decide_in_catalog or only_reserves_tablets.
   virtual void lock_tablets(const TableHandle& table, Timestamp unchanged_since) = 0;
 
   /// True once so many bytes are buffered that stage_writes should precede the next add_writes.

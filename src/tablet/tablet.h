@@ -64,7 +64,10 @@ class Tablet final : public StateMachine {
   uint64_t get_disk_bytes() const override { return store_->get_status().disk_bytes; }
   void request_flush() override { is_flush_requested_ = true; }
   void create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) override;
-  void handle_leadership_change(bool is_leader) override { has_applied_earlier_terms_ = is_leader; }
+  void handle_leadership_change(bool is_leader) override {
+    has_applied_earlier_terms_ = is_leader;
+    table_lock_index_ = {};
+  }
   void stop_replica(Task on_stopped) override;
 
   /// Appends an encoded TabletCommand. After an error, which is one of Replica::propose_entry,
@@ -72,6 +75,12 @@ class Tablet final : public StateMachine {
   /// A command for which find_closed_rejection has a result is not appended.
   Result<void> propose_command(SharedBytes payload, CommandCallback on_done,
                                ProposalClass proposal_class = ProposalClass::kNormal);
+  /// Declares that the last proposal may be the reservation of a transaction with DDL.
+  void record_table_lock_proposal() {
+    if (!proposals_.empty()) table_lock_index_ = proposals_.back().position.index;
+  }
+  /// True until the summary includes that proposal.
+  bool has_unapplied_table_lock() const { return summary_.applied_index < table_lock_index_; }
   /// Continues after TabletOwner::admit_apply returned false.
   void resume_apply() { run_next_writer_task(); }
 
@@ -236,6 +245,7 @@ class Tablet final : public StateMachine {
   std::vector<SummaryObserver> observers_;
   std::move_only_function<void(const TransactionTable&)> pending_inspection_;
   bool has_applied_earlier_terms_ = false;
+  LogIndex table_lock_index_;
 
   /// The argument of remove_aborted_chunks.
   std::optional<std::vector<AbortedBody>> pending_chunk_removal_;

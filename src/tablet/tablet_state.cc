@@ -665,6 +665,7 @@ StateSummary TabletState::get_summary() const {
           .first_queued_time = std::min(queue.get_first_unexecuted_time(), first_discarded_time_),
           .first_undecided_time = queue.get_first_undecided_time(),
           .has_undecided_ddl = queue.has_undecided_ddl(),
+          .ddl_reservation_age = queue.get_ddl_reservation_age(),
           .max_commit_time = transactions_.get_max_commit_time(),
           .catalog_commit_time = catalog_commit_time_,
           .close_time = transactions_.get_close_time(),

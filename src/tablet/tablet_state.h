@@ -44,6 +44,8 @@ struct StateSummary {
   Timestamp first_undecided_time = kMaxTimestamp;
   /// That prepare is of a transaction with DDL, which excludes all others.
   bool has_undecided_ddl = false;
+  /// The least Work::age of the reservations of transactions with DDL, which cover all keys.
+  Timestamp ddl_reservation_age = kMaxTimestamp;
   /// Of the transactions with several tablets. Another tablet may have shown it to a reader.
   Timestamp max_commit_time;
   /// The same for those that included DDL.

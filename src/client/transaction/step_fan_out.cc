@@ -126,6 +126,10 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
       if (reply) RETURN_IF_ERROR(handle_reply(position, *reply));
     }
   }
+  if (errors.empty()) return errors;
+  last_error_time_ = context_.scheduler.get_time();
+  if (are_retries_stopped_ && !may_have_effect())
+    return make_error(ErrorCode::kCancelled, "the step has had no effect");
   return errors;
 }
 

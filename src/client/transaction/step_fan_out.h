@@ -31,6 +31,10 @@ class StepFanOut : public FanOut {
   bool may_have_effect() const { return pending_call_count_ != 0 || has_ambiguous_call_; }
   bool has_ambiguous_call() const { return has_ambiguous_call_; }
   const std::optional<Error>& get_last_error() const { return last_error_; }
+  MonotonicTime get_last_error_time() const { return last_error_time_; }
+  /// Makes the fan-out end with kCancelled at the next rejection that leaves the step without
+  /// effect.
+  void stop_retries() { are_retries_stopped_ = true; }
 
  private:
   std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override;
@@ -47,6 +51,8 @@ class StepFanOut : public FanOut {
   size_t pending_call_count_ = 0;
   bool has_ambiguous_call_ = false;
   std::optional<Error> last_error_;
+  MonotonicTime last_error_time_;
+  bool are_retries_stopped_ = false;
 };
 
 /// Sends the step to each presumed leader once. `on_response` may be null.

@@ -6,6 +6,7 @@
 #include "client/context.h"
 #include "common/check.h"
 #include "io/backoff.h"
+#include "protocol/table_lock_error.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -20,6 +21,8 @@ constexpr Duration kRowAllowance = 5us;
 constexpr Duration kPingInterval = kCoordinatorTimeout / 4;
 /// Two queries precede the first vote timeout.
 constexpr Duration kProgressQueryInterval = kVoteTimeouts.first_delay / 3;
+/// A tablet that is locked rejects the repeated step more often than this.
+constexpr Duration kMaxLockErrorInterval = 2s;
 /// The prepared tablets hold their other work during the later rounds, so many tablets get a round
 /// each only after fewer rounds have failed.
 constexpr size_t kMinOrderedRoundCount = 64;
@@ -80,6 +83,23 @@ void TransactionCoordinator::clear_writes() {
   release_coordinator();
 }
 
+void TransactionCoordinator::reserve_tablets() {
+  send_abort(true, false, [this](const Result<void>& result) {
+    if (!result) return fail_call(std::unexpected(result.error()));
+    adopt_reservations();
+    finish_call({});
+  });
+  // The tablets that have answered must keep their reservations while others are contended.
+  ping_timer_.start_timer(kPingInterval, [this] { send_pings(); });
+}
+
+void TransactionCoordinator::adopt_reservations() {
+  release_reservations();
+  reserving_tablets_ = buffer_.make_tablet_set();
+  reserving_sequence_ = id_.sequence - 1;
+  renew_reservations();
+}
+
 void TransactionCoordinator::renew_reservations() {
   const Duration duration = call_->options.reservation_duration;
   if (duration <= kCoordinatorTimeout) return;
@@ -133,6 +153,7 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
   call_->options = std::move(options);
   call_->is_commit = is_commit;
   call_->vote_timeout = kVoteTimeouts.first_delay;
+  call_->lock_check_time = context_.scheduler.get_time();
   call_->operation_id = context_.operations.add_operation(call_->lifetime.guard_callback(
       [this] { handle_interruption({ErrorCode::kCancelled, "the commit was cancelled"}); }));
   if (!id_.coordinator_id && !context_.idle_coordinators.empty()) {
@@ -142,7 +163,7 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
   while (!id_.coordinator_id) id_ = {{context_.environment.get_random().draw_uint64()}, 1};
   buffer_.divide_tablets();
   if (!buffer_.has_staged_chunks()) first_sequence_ = id_.sequence;
-  if (call_->options.decide_in_catalog) {
+  if (call_->options.decide_in_catalog || call_->options.only_reserves_tablets) {
     for (BufferedTablet& tablet : buffer_.get_tablets()) tablet.is_locked = true;
   }
 
@@ -165,15 +186,39 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
 
 void TransactionCoordinator::start_deadline_timer(Duration timeout) {
   deadline_timer_.start_timer(timeout, [this] {
-    const std::optional<Error> cause = fan_out_ ? fan_out_->get_last_error() : std::nullopt;
-    handle_interruption({ErrorCode::kTimedOut,
-                         "the commit timed out: " + (cause ? format_as(*cause) : "no response")});
+    if (!account_lock_wait() || !deadline_timer_.is_pending()) handle_timeout();
   });
+}
+
+void TransactionCoordinator::handle_timeout() {
+  const std::optional<Error> cause = fan_out_ ? fan_out_->get_last_error() : std::nullopt;
+  handle_interruption({ErrorCode::kTimedOut,
+                       "the commit timed out: " + (cause ? format_as(*cause) : "no response")});
+}
+
+bool TransactionCoordinator::account_lock_wait() {
+  const MonotonicTime now = context_.scheduler.get_time();
+  const Duration elapsed = now - std::exchange(call_->lock_check_time, now);
+  if (!call_->options.lock_timeout || call_->interruption || phase_ == Phase::kAborting ||
+      !fan_out_ || !fan_out_->get_last_error() ||
+      now - fan_out_->get_last_error_time() > kMaxLockErrorInterval) {
+    return true;
+  }
+  const Error& cause = *fan_out_->get_last_error();
+  if (call_->options.only_reserves_tablets ? cause.code != ErrorCode::kResourceExhausted
+                                           : !is_table_lock_error(cause)) {
+    return true;
+  }
+  call_->lock_wait += elapsed;
+  if (call_->lock_wait >= *call_->options.lock_timeout) return false;
+  extend_deadline(elapsed);
+  return true;
 }
 
 void TransactionCoordinator::schedule_progress_query() {
   progress_timer_.start_timer(kProgressQueryInterval, [this,
                                                        start_time = context_.scheduler.get_time()] {
+    if (!account_lock_wait()) return handle_timeout();
     call_->uncredited_duration = context_.scheduler.get_time() - start_time;
     send_step_once(
         context_, buffer_.make_tablet_set().tablets, make_header(TransactionStep::kQueryProgress),
@@ -194,10 +239,17 @@ void TransactionCoordinator::extend_timeouts() {
     send_step_once(context_, buffer_.make_tablet_set().tablets,
                    make_header(TransactionStep::kPing));
   }
-  const Duration extension =
-      std::min(std::exchange(call_->uncredited_duration, {}), call_->options.max_timeout_extension);
+  extend_deadline(std::exchange(call_->uncredited_duration, {}));
+}
+
+void TransactionCoordinator::extend_deadline(Duration duration) {
+  const Duration extension = std::min(duration, call_->options.max_timeout_extension);
+  if (extension <= 0s) return;
   call_->options.max_timeout_extension -= extension;
-  start_deadline_timer(deadline_timer_.get_deadline() - context_.scheduler.get_time() + extension);
+  const Duration remaining_time =
+      deadline_timer_.is_pending() ? deadline_timer_.get_deadline() - context_.scheduler.get_time()
+                                   : 0s;
+  start_deadline_timer(remaining_time + extension);
 }
 
 void TransactionCoordinator::handle_interruption(Error cause) {
@@ -208,6 +260,7 @@ void TransactionCoordinator::handle_interruption(Error cause) {
   }
   if (call_->interruption) return;
   call_->interruption = std::move(cause);
+  if (phase_ == Phase::kExecuting) fan_out_->stop_retries();
   deadline_timer_.start_timer(kGraceDuration, [this] {
     // The masters' decision is final, so only the outcomes of the slow tablets are missing.
     if (call_->is_decided) {
@@ -249,7 +302,7 @@ TransactionHeader TransactionCoordinator::make_header(TransactionStep step) cons
       .first_sequence = first_sequence_,
       .reports_row_outcomes = call_ != nullptr && call_->options.reports_row_outcomes,
       .is_decided_in_catalog = has_ddl,
-      .locks_all_keys = has_ddl,
+      .locks_all_keys = has_ddl || (call_ != nullptr && call_->options.only_reserves_tablets),
       .applied_catalog_time = call_ != nullptr ? call_->options.applied_catalog_time : std::nullopt,
       .min_write_versions =
           has_ddl ? call_->options.min_write_versions : std::map<TableId, uint32_t>()};
@@ -313,6 +366,7 @@ void TransactionCoordinator::stage_chunks() {
     if (!call_->is_commit) return finish_call({});
     // A later transaction with a stale clock reading must not precede a slow one's reservation.
     if (!age_) age_ = add_duration(attempt_time_, -call_->options.reservation_duration);
+    if (call_->options.only_reserves_tablets) return reserve_tablets();
     // Under a stream of writes, a vote on all keys would always meet held work.
     const bool needs_reservation =
         needs_votes() &&
@@ -458,6 +512,8 @@ void TransactionCoordinator::execute_on_tablet() {
                 return resolve_execution(result.error());
               // The tablet keeps nothing of an attempt that it has rejected.
               if (is_aborted) is_attempt_open_ = false;
+              if (!rejection_ && call_->interruption)
+                return fail_call(std::unexpected(*call_->interruption));
               handle_rejection(result.error());
             });
 }
@@ -754,12 +810,7 @@ void TransactionCoordinator::fail_call(Result<CommitResult> failure) {
     deadline_timer_.start_timer(kGraceDuration, [this] { finish_call(std::move(call_->failure)); });
   }
   send_abort(reserves_keys, false, [this, reserves_keys](const Result<void>& result) {
-    if (result && reserves_keys) {
-      release_reservations();
-      reserving_tablets_ = buffer_.make_tablet_set();
-      reserving_sequence_ = id_.sequence - 1;
-      renew_reservations();
-    }
+    if (result && reserves_keys) adopt_reservations();
     finish_call(std::move(call_->failure));
   });
 }

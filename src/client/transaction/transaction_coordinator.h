@@ -58,6 +58,9 @@ class TransactionCoordinator final : public Transaction {
     std::vector<uint32_t> unprepared_positions;
     /// The time since the previous progress query, until a response has extended the timeouts.
     Duration uncredited_duration{};
+    /// The time that counts toward CommitOptions::lock_timeout, and when it was last updated.
+    Duration lock_wait{};
+    MonotonicTime lock_check_time;
     /// A tablet may then have a chunk whose round has failed, so the call must stage all chunks.
     bool has_begun_staging = false;
     /// The masters have committed the transaction.
@@ -82,6 +85,11 @@ class TransactionCoordinator final : public Transaction {
   /// Periodically asks the servers whether they work on the attempt, which extends its timeouts.
   void schedule_progress_query();
   void extend_timeouts();
+  void extend_deadline(Duration duration);
+  /// Moves the time since the last call from the timeout to CommitOptions::lock_timeout if the
+  /// tablets reject the step for a lock. Returns false once that has passed.
+  bool account_lock_wait();
+  void handle_timeout();
   void handle_interruption(Error cause);
   void finish_call(Result<CommitResult> result);
 
@@ -131,6 +139,10 @@ class TransactionCoordinator final : public Transaction {
   void retry_attempt(bool reserves_keys);
   void send_abort(bool reserves_keys, bool keeps_staged_chunks, Callback<void> on_done);
   void fail_call(Result<CommitResult> failure);
+  /// Implements CommitOptions::only_reserves_tablets.
+  void reserve_tablets();
+  /// Requires that every tablet has logged the reservation of the last attempt.
+  void adopt_reservations();
   void renew_reservations();
   void release_reservations();
   void release_coordinator();

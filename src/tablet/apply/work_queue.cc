@@ -84,6 +84,14 @@ bool WorkQueue::has_undecided_ddl() const {
   return work.locks_all_keys || work.body.removes_tablet;
 }
 
+Timestamp WorkQueue::get_ddl_reservation_age() const {
+  Timestamp age = kMaxTimestamp;
+  for (const Work& reservation : reservations_ | std::views::values) {
+    if (reservation.locks_all_keys) age = std::min(age, reservation.age);
+  }
+  return age;
+}
+
 Timestamp WorkQueue::find_min_commit_time(Timestamp limit) const {
   for (const auto& [prepare_time, work] : prepared_) {
     if (prepare_time >= limit) break;

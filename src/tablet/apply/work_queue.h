@@ -67,6 +67,8 @@ class WorkQueue {
   /// Returns the timestamp of the first undecided prepare entry, or kMaxTimestamp.
   Timestamp get_first_undecided_time() const;
   bool has_undecided_ddl() const;
+  /// Returns the least age of the reservations with locks_all_keys, or kMaxTimestamp.
+  Timestamp get_ddl_reservation_age() const;
   /// Returns the lowest timestamp at which prepared or ordered work can execute, or kMaxTimestamp.
   Timestamp get_first_unexecuted_time() const;
   /// The same for the timestamps at which such work judges the expiry of tombstones.

@@ -483,7 +483,8 @@ void TransactionTable::abort_attempt(const Step& step) {
   const Work& reservation = queue_.add_reservation(
       {.id = step.header.id,
        .age = step.header.timestamp,
-       .reserved_keys = SharedBytes(std::string(step.tablet_step.operations.get_view()))});
+       .reserved_keys = SharedBytes(std::string(step.tablet_step.operations.get_view())),
+       .locks_all_keys = step.header.locks_all_keys});
   record.reply.is_contended = step.is_altering || queue_.has_conflict(reservation);
   record.reply.preceding_reservation_count = queue_.count_preceding_reservations(reservation);
   // A tombstone can expire before the prepare.

@@ -90,7 +90,7 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
     reserving_ids.append_range(request->steps | std::views::transform(&TabletStep::tablet_id));
   }
   auto send_response = [this, step = request->header.step, id = request->header.id,
-                        reserving_ids = std::move(reserving_ids),
+                        age = request->header.timestamp, reserving_ids = std::move(reserving_ids),
                         responder = std::move(responder)](const TransactionResponse& response) {
     if (step == TransactionStep::kCommit) {
       metrics_.written_rows.Increment(static_cast<double>(count_applied_rows(response)));
@@ -98,7 +98,7 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
     if (std::ranges::none_of(response.replies, &TransactionReply::is_contended) ||
         reserving_ids.empty())
       return responder.send_response(encode_message(response));
-    wait_for_reserved_keys(target_.loop, target_.registry, id.coordinator_id, reserving_ids,
+    wait_for_reserved_keys(target_.loop, target_.registry, id.coordinator_id, age, reserving_ids,
                            response, [responder](const TransactionResponse& result) {
                              responder.send_response(encode_message(result));
                            });
@@ -111,6 +111,9 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
           return encode_command(TransactionCommand{request->header, step});
         },
         ProposalClass::kReserved);
+    if (!request->header.locks_all_keys || step.operations.get_size() == 0) continue;
+    if (Tablet* tablet = target_.registry.find_tablet(step.tablet_id))
+      tablet->record_table_lock_proposal();
   }
   batch->wait_for_results(request->timeout);
 }

@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "protocol/table_lock_error.h"
+
 namespace nyala {
 namespace {
 
@@ -17,7 +19,8 @@ Duration get_retry_delay(const TransactionReply& reply) {
 
 /// Replaces each contended reply by an error whose retry_delay grows with the number of preceding
 /// reservations. Replies and errors keep the order of `tablet_ids`.
-TransactionResponse add_retry_delays(const TransactionResponse& response,
+TransactionResponse add_retry_delays(TabletRegistry& registry, Timestamp age,
+                                     const TransactionResponse& response,
                                      std::span<const TabletId> tablet_ids) {
   TransactionResponse result{.server_clock = response.server_clock};
   size_t reply_index = 0;
@@ -32,9 +35,12 @@ TransactionResponse add_retry_delays(const TransactionResponse& response,
       continue;
     const TransactionReply& reply = response.replies[reply_index++];
     if (reply.is_contended) {
-      result.errors.push_back({.tablet_id = tablet_id,
-                               .error = make_contention_error(),
-                               .retry_delay = get_retry_delay(reply)});
+      const Tablet* tablet = registry.find_tablet(tablet_id);
+      const bool is_locked = tablet != nullptr && tablet->get_summary().ddl_reservation_age < age;
+      result.errors.push_back(
+          {.tablet_id = tablet_id,
+           .error = is_locked ? make_table_lock_error() : make_contention_error(),
+           .retry_delay = get_retry_delay(reply)});
     } else {
       result.tablets.push_back(tablet_id);
       result.replies.push_back(reply);
@@ -126,11 +132,12 @@ class ReservationWait : public std::enable_shared_from_this<ReservationWait> {
 }  // namespace
 
 void wait_for_reserved_keys(EventLoop& loop, TabletRegistry& registry, ClientId coordinator_id,
-                            std::vector<TabletId> tablet_ids, TransactionResponse response,
+                            Timestamp age, std::vector<TabletId> tablet_ids,
+                            TransactionResponse response,
                             std::move_only_function<void(const TransactionResponse&)> on_done) {
-  auto on_waited = [tablet_ids = std::move(tablet_ids),
+  auto on_waited = [&registry, age, tablet_ids = std::move(tablet_ids),
                     on_done = std::move(on_done)](const TransactionResponse& result) mutable {
-    on_done(add_retry_delays(result, tablet_ids));
+    on_done(add_retry_delays(registry, age, result, tablet_ids));
   };
   std::make_shared<ReservationWait>(loop, registry, coordinator_id, std::move(response),
                                     std::move(on_waited))

@@ -99,6 +99,14 @@ bool ReceivedWrite::is_staging() const {
   return transaction != nullptr && transaction->header.step == TransactionStep::kStage;
 }
 
+bool ReceivedWrite::is_ddl_vote() const {
+  const auto* transaction = std::get_if<TransactionRequest>(&request);
+  return transaction != nullptr && get_step_method(transaction->header) == kCatalogPrepareMethod &&
+         std::ranges::all_of(transaction->steps, [](const TabletStep& step) {
+           return step.operations.get_size() == 0 && step.staged_chunk_count == 0;
+         });
+}
+
 bool ReceivedWrite::stores_values() const {
   if (const auto* writes = std::get_if<WriteRequest>(&request)) {
     return std::ranges::any_of(writes->writes, [](const TabletWrite& write) {

@@ -18,6 +18,8 @@ struct ReceivedWrite {
   std::string_view get_operations(size_t index) const;
   /// True for TransactionStep::kStage, which shows and changes no row.
   bool is_staging() const;
+  /// True for the prepare of a transaction with DDL that has no row for these tablets.
+  bool is_ddl_vote() const;
   /// False if every operation is a deletion or only checks its row.
   bool stores_values() const;
   /// Validates a command and appends the payload of its log entry.

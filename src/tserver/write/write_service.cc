@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "tserver/transaction/decision_service.h"
+#include "tserver/write/table_lock_check.h"
 
 namespace nyala {
 namespace {
@@ -75,6 +76,11 @@ void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
   if (const Result<void> capacity = budget_.check_pinned_bytes();
       !capacity && write.stores_values()) {
     return reject_write(write, capacity.error());
+  }
+  // The removal of a table's rows must be able to free a full server.
+  if (write.is_ddl_vote()) {
+    write.admission_time = write.arrival_time;
+    return queue_.add_write(std::move(write));
   }
   FlowState state = get_flow_state();
   if (environment_.should_inject_fault("tserver.write_pressure")) {
@@ -227,9 +233,12 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
   const size_t max_held_bytes =
       std::clamp(tablet_share_bytes, has_spare_share ? kMinHeldBytes : 0, kMaxHeldBytes);
   const uint64_t required_disk_bytes = get_required_disk_bytes(write);
+  const bool is_ddl_vote = write.is_ddl_vote();
   PayloadBuilder payloads(write);
   for (size_t index = 0; index < write.get_command_count(); ++index) {
     const auto make_payload = [&](const Tablet& tablet) -> Result<SharedBytes> {
+      if (is_ddl_vote) return payloads.make_payload(index, *tablet.get_descriptor());
+      RETURN_IF_ERROR(check_table_lock(tablet, write, index));
       if (tablet.get_summary().held_bytes > max_held_bytes) {
         return make_error(ErrorCode::kResourceExhausted,
                           "too much work waits for an undecided transaction: tablet_id={} "
@@ -248,7 +257,8 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
           tablet.get_tablet_id(), write.get_operations(index).size(), write.admission_time));
       return payloads.make_payload(index, *tablet.get_descriptor());
     };
-    batch.propose_command(write.get_tablet_id(index), make_payload);
+    batch.propose_command(write.get_tablet_id(index), make_payload,
+                          is_ddl_vote ? ProposalClass::kSchemaChange : ProposalClass::kNormal);
   }
   timestamps_.start_issuing(host_.get_max_entry_timestamp());
   batch.wait_for_results(timeout);
