@@ -10,6 +10,7 @@
 #include "master/catalog/producer_service.h"
 #include "master/catalog/table_service.h"
 #include "master/console/console.h"
+#include "master/gateway/ddl_queue.h"
 #include "master/membership/master_disk_check.h"
 #include "master/membership/master_group.h"
 #include "master/membership/server_service.h"
@@ -104,6 +105,7 @@ class MasterServer final : public Server {
           master_group(core, gate, replica),
           consumer_service(gate, replica),
           producer_service(gate, replica, coordinator),
+          ddl_queue(core.get_environment().get_loop(), gate, replica),
           table_service(core.get_environment(), gate, replica, coordinator),
           server_service(core, gate, replica, coordinator) {}
 
@@ -113,6 +115,7 @@ class MasterServer final : public Server {
     MasterGroup master_group;
     ConsumerService consumer_service;
     ProducerService producer_service;
+    DdlQueue ddl_queue;
     TableService table_service;
     ServerService server_service;
   };

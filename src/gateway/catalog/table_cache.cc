@@ -130,11 +130,6 @@ Result<TableHandle> fetch_table(TableId id, Duration timeout,
   return fetch_uncached_table(id, timeout, ready_timeout).transform(store_cached_table);
 }
 
-bool has_full_server(TableId id, Duration timeout) {
-  const Result<pb::GetTableResponse> response = request_table(id, timeout, {});
-  return response && response->has_full_server();
-}
-
 void refresh_cached_table(TableId id, Duration timeout) {
   std::ignore =
       request_table(id, timeout, {}).and_then(convert_table).transform(store_cached_table);

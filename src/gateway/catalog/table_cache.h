@@ -28,9 +28,6 @@ Result<TableHandle> fetch_table(TableId id, Duration timeout,
 Result<TableHandle> fetch_uncached_table(TableId id, Duration timeout,
                                          std::chrono::milliseconds ready_timeout);
 
-/// True if the masters report a server of the table that is too full to vote on a commit.
-bool has_full_server(TableId id, Duration timeout);
-
 /// Like fetch_table, but waits for no tablet, and keeps the cached table after any failure.
 void refresh_cached_table(TableId id, Duration timeout);
 

@@ -119,10 +119,11 @@ bool keeps_rows(const pb::ChangeCatalogRequest& request, std::span<const Oid> re
   return !is_dropped;
 }
 
-/// Returns the tables that the transaction has locked and used, and whose tablets it keeps.
-/// `relation_ids` has the relation of each change.
+/// Returns the tables that the transaction has locked and used or redirected, and whose tablets it
+/// keeps. `relation_ids` has the relation of each change.
 std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request,
-                                       std::span<const Oid> relation_ids) {
+                                       std::span<const Oid> relation_ids,
+                                       const std::map<Oid, Timestamp>& redirection_times) {
   std::set<Oid> used_ids(std::from_range, list_locked_reads());
   for (const auto& [change, relation_id] : std::views::zip(request.changes(), relation_ids)) {
     if (releases_reused_name(request, change)) used_ids.insert(relation_id);
@@ -130,19 +131,12 @@ std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request,
   for (const WriteChunk& chunk : get_transaction().get_writes().get_chunks()) {
     used_ids.insert(chunk.relation_id);
   }
-  const auto is_locked = [&](Oid relation_id) {
-    const TableId table_id = get_table_id(relation_id);
-    const PendingDefinition pending = get_pending_definition(relation_id);
-    const auto changes_definition = [&](const pb::TableChange& change) {
-      return change.table_id() == table_id.value && !change.has_add_range() &&
-             !change.has_drop_range();
-    };
-    // The lock of a range drop does not concern the writers of other ranges.
-    return table_id && has_locked_write_path(relation_id) && !pending.is_truncated &&
-           (!pending.has_dropped_range ||
-            std::ranges::any_of(request.changes(), changes_definition));
+  std::erase_if(used_ids, std::not_fn(has_locked_write_path));
+  used_ids.insert_range(redirection_times | std::views::keys);
+  const auto keeps_tablets = [](Oid relation_id) {
+    return get_table_id(relation_id) && !get_pending_definition(relation_id).is_truncated;
   };
-  return {std::from_range, used_ids | std::views::filter(is_locked)};
+  return {std::from_range, used_ids | std::views::filter(keeps_tablets)};
 }
 
 /// A later change of the tablets makes the commit fail, by its expected_position.
@@ -162,15 +156,20 @@ void refresh_written_tables() {
 
 }  // namespace
 
-CatalogCommit::CatalogCommit(std::span<const PendingChange> changes, std::string sql_payload,
-                             uint64_t expected_position) {
-  pb::ChangeCatalogRequest& request = state_->request = make_request(generate_request_id());
+TableTablets get_changed_tablets(Oid relation_id, const pb::TableChange& change) {
+  TableTablets tablets{relation_id, {change.table_id()}};
+  if (change.has_drop_range()) tablets.range = convert_from_message(change.drop_range());
+  return tablets;
+}
+
+CatalogCommit::CatalogCommit(uint64_t request_id, std::span<const PendingChange> changes,
+                             std::string sql_payload, uint64_t expected_position) {
+  pb::ChangeCatalogRequest& request = state_->request = make_request(request_id);
   request.set_expected_position(expected_position);
   if (!sql_payload.empty()) *request.mutable_sql_objects() = read_sql_object_names();
   request.set_sql_payload(std::move(sql_payload));
   for (const PendingChange& pending : changes) {
     relation_ids_.push_back(pending.relation_id);
-    lock_times_.push_back(pending.lock_time);
     *request.add_changes() = pending.change;
   }
   // PostgreSQL stops its timer before a commit. Each wait below ends at a cancellation.
@@ -196,9 +195,12 @@ CatalogCommit::~CatalogCommit() {
 }
 
 DdlCommit CatalogCommit::prepare_commit() {
+  redirection_times_ = get_writer_locks().list_redirected_tables();
   const std::vector<Oid> locked_relation_ids =
-      list_locked_relations(state_->request, relation_ids_);
+      list_locked_relations(state_->request, relation_ids_, redirection_times_);
   if (locked_relation_ids.empty() && !needs_votes()) {
+    // A waiting writer of another gateway would block the replay that the masters wait for.
+    get_transaction().release_tables();
     // These leave the local catalog as it is, so it need not be the latest.
     state_->request.set_ignores_unrelated_entries(changes_only_tablets(state_->request));
     state_->entry = append_entry(state_->request);
@@ -223,7 +225,8 @@ DdlCommit CatalogCommit::prepare_commit() {
   for (const Oid relation_id : locked_relation_ids) {
     const TableHandle table = fetch_participant(get_table_id(relation_id), ready_deadline);
     const TableReadTimes times = get_table_read_times(relation_id);
-    commit.locked_tables.emplace_back(table, times.locked_time);
+    commit.locked_tables.emplace_back(
+        table, std::min(times.locked_time, get_redirection_time(relation_id)));
     commit.row_size_check_times[table->id] = times.row_size_check_time;
     const auto rejects_stale_writes = [&](const pb::TableChange& change) {
       return change.table_id() == table->id.value &&
@@ -268,16 +271,20 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
   if (!removes_tablets(change) && !change.has_drop_table()) return kMaxTimestamp;
   const Oid relation_id = relation_ids_[change_index];
   const TableReadTimes times = get_table_read_times(relation_id);
-  if (keeps_rows(state_->request, relation_ids_, relation_id)) return times.locked_time;
-  Timestamp lock_time = lock_times_[change_index];
-  for (int index = 0; index < change_index; ++index) {
-    if (relation_ids_[index] == relation_id && state_->request.changes(index).has_rename_table())
-      lock_time = std::min(lock_time, lock_times_[index]);
-  }
+  const Timestamp read_time =
+      std::min({times.locked_time, times.removal_time, get_redirection_time(relation_id)});
+  if (keeps_rows(state_->request, relation_ids_, relation_id)) return read_time;
+  Timestamp lock_time =
+      get_writer_locks().get_lock_time(relation_id, get_changed_tablets(relation_id, change).range);
   if (lock_time != kMaxTimestamp && !is_replacing_removal(state_->request, change, relation_id))
     lock_time = kMaxTimestamp;
   // A copy counts even before the lock, because LOCK TABLE cannot precede it.
-  return std::min({times.locked_time, times.copy_time, lock_time});
+  return std::min({read_time, times.copy_time, lock_time});
+}
+
+Timestamp CatalogCommit::get_redirection_time(Oid relation_id) const {
+  const auto entry = redirection_times_.find(relation_id);
+  return entry == redirection_times_.end() ? kMaxTimestamp : entry->second;
 }
 
 std::map<Oid, TableHandle> CatalogCommit::stage_tables() {
@@ -326,17 +333,13 @@ void CatalogCommit::add_removed_tablets(DdlCommit& commit, Clock::time_point rea
     }
   }
   for (const auto& [id, indexes] : removal_indexes) {
-    const auto table = std::make_shared<Table>(*fetch_participant(id, ready_deadline));
-    std::erase_if(table->tablets, [&](const TabletRoute& tablet) {
-      return std::ranges::all_of(indexes, [&](int index) {
-        return changes[index].has_drop_range() &&
-               convert_from_message(changes[index].drop_range()) != tablet.partition.range;
-      });
-    });
-    commit.participants.emplace_back(table);
-    const auto get_read_time = [this](int index) { return get_removal_read_time(index); };
-    commit.locked_tables.emplace_back(
-        table, std::ranges::min(indexes | std::views::transform(get_read_time)));
+    const TableHandle table = fetch_participant(id, ready_deadline);
+    for (const int index : indexes) {
+      const TableHandle removed =
+          select_tablets(table, get_changed_tablets(relation_ids_[index], changes[index]).range);
+      commit.participants.emplace_back(removed);
+      commit.locked_tables.emplace_back(removed, get_removal_read_time(index));
+    }
   }
 }
 

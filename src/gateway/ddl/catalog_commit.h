@@ -10,6 +10,7 @@
 #include <span>
 
 #include "gateway/transaction/pending_ddl.h"
+#include "gateway/transaction/table_reservation.h"
 #include "protocol/master.pb.h"
 
 namespace nyala {
@@ -17,15 +18,16 @@ namespace nyala {
 struct PendingChange {
   Oid relation_id = InvalidOid;
   pb::TableChange change;
-  /// For a removal or rename whose statement may return before the commit: when it took its lock.
-  Timestamp lock_time = kMaxTimestamp;
 };
+
+/// Returns all tablets of the table, unless `change` drops a range.
+TableTablets get_changed_tablets(Oid relation_id, const pb::TableChange& change);
 
 class CatalogCommit {
  public:
   /// `expected_position` is the last entry of the DDL log that the local catalog includes.
-  CatalogCommit(std::span<const PendingChange> changes, std::string sql_payload,
-                uint64_t expected_position);
+  CatalogCommit(uint64_t request_id, std::span<const PendingChange> changes,
+                std::string sql_payload, uint64_t expected_position);
   /// Drops the staged tables unless the change has committed. Raises no error.
   ~CatalogCommit();
   CatalogCommit(const CatalogCommit&) = delete;
@@ -59,14 +61,16 @@ class CatalogCommit {
   /// Returns kMaxTimestamp unless the change removes rows that must be as the transaction read or
   /// locked them.
   Timestamp get_removal_read_time(int change_index) const;
+  /// Returns kMaxTimestamp unless the table is in redirection_times_.
+  Timestamp get_redirection_time(Oid relation_id) const;
   void add_removed_tablets(DdlCommit& commit,
                            std::chrono::steady_clock::time_point ready_deadline) const;
   CatalogDecider make_decider() const;
 
   /// The relation of each change of the request.
   std::vector<Oid> relation_ids_;
-  /// The PendingChange::lock_time of each.
-  std::vector<Timestamp> lock_times_;
+  /// See WriterLocks::list_redirected_tables.
+  std::map<Oid, Timestamp> redirection_times_;
   std::shared_ptr<State> state_ = std::make_shared<State>();
   std::vector<TableId> staged_table_ids_;
   bool has_statement_timer_ = false;

@@ -14,14 +14,15 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/catalog_commit.h"
+#include "gateway/ddl/ddl_claim.h"
 #include "gateway/ddl/ddl_priority.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/after_commit.h"
 #include "gateway/sequence/sequence_changes.h"
 #include "gateway/shared_state.h"
+#include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/relation_locks.h"
-#include "gateway/transaction/request_boundary.h"
 #include "gateway/transaction/table_reads.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
@@ -31,6 +32,7 @@ extern "C" {
 #include <commands/defrem.h>
 #include <commands/seclabel.h>
 #include <storage/lmgr.h>
+#include <storage/proc.h>
 }
 
 namespace nyala {
@@ -64,12 +66,13 @@ struct TransactionalList {
 struct TransactionDdl {
   TransactionalList<LoggedStatement> statements;
   TransactionalList<PendingChange> changes;
-  /// Tables, each with a time at which the transaction locked a view that writes it.
-  TransactionalList<std::pair<Oid, Timestamp>> view_locks;
+  WriterLocks writer_locks;
   /// From PendingDdl::prepare_commit until the transaction ends.
   std::optional<CatalogCommit> running_commit;
   /// Of the transaction's committed entry if that changes definitions, or 0.
   uint64_t definition_position = 0;
+  /// The one that took the DDL lock and the claim.
+  SubTransactionId claim_subtransaction_id = InvalidSubTransactionId;
   bool has_started = false;
 };
 
@@ -82,6 +85,32 @@ ObjectAddress get_catalog_address() {
   return {AccessMethodRelationId, get_table_am_oid(kAccessMethodName, false), 0};
 }
 
+/// Returns false if an enclosing statement still holds the DDL lock.
+bool unlock_catalog() {
+  return pg_call([] {
+    const ObjectAddress address = get_catalog_address();
+    UnlockDatabaseObject(address.classId, address.objectId, 0, ExclusiveLock);
+    LOCKTAG tag;
+    SET_LOCKTAG_OBJECT(tag, MyDatabaseId, address.classId, address.objectId, 0);
+    return !LockHeldByMe(&tag, ExclusiveLock, false);
+  });
+}
+
+/// Pauses a transaction that has waited for another gateway's DDL since `start_time`.
+void wait_in_ddl_queue(std::chrono::steady_clock::time_point start_time) {
+  const auto wait_duration = std::chrono::steady_clock::now() - start_time;
+  if (LockTimeout > 0 && wait_duration > std::chrono::milliseconds(LockTimeout)) {
+    throw SqlError{.sqlstate = ERRCODE_LOCK_NOT_AVAILABLE,
+                   .message = "canceling statement due to lock timeout",
+                   .detail = "A transaction with DDL is running on another gateway."};
+  }
+  const auto delay = std::clamp<Duration>(wait_duration / 8, 2ms, 100ms);
+  pg_call([&] {
+    pg_usleep(delay / 1us);
+    CHECK_FOR_INTERRUPTS();
+  });
+}
+
 uint64_t fetch_last_position() {
   pb::ReadDdlLogRequest request;
   request.set_after_position(kEndOfDdlLog);
@@ -90,13 +119,23 @@ uint64_t fetch_last_position() {
       .last_position();
 }
 
-void wait_for_replay(uint64_t position, bool fails_if_blocking = false) {
+/// What a session does if the replay that it waits for needs one of its locks.
+enum class BlockedReplay : uint8_t { kWait, kFail, kRetryStatement };
+
+void wait_for_replay(uint64_t position, BlockedReplay action) {
   const auto deadline = std::chrono::steady_clock::now() + 2 * kMasterTimeout;
   while (get_shared_state().applied_position < position) {
     // The worker may have gone on to a later entry.
-    if (std::chrono::steady_clock::now() > deadline ||
-        (fails_if_blocking && pg_call(is_blocking_catalog_worker) &&
-         get_shared_state().applied_position < position)) {
+    const bool is_blocking = action != BlockedReplay::kWait &&
+                             pg_call(is_blocking_catalog_worker) &&
+                             get_shared_state().applied_position < position;
+    if (is_blocking && action == BlockedReplay::kRetryStatement) {
+      get_transaction().require_retry();
+      // An error of class 40 would end the attempts.
+      throw SqlError{.sqlstate = ERRCODE_LOCK_NOT_AVAILABLE,
+                     .message = "the statement holds a lock that DDL of another gateway needs"};
+    }
+    if (is_blocking || std::chrono::steady_clock::now() > deadline) {
       throw SqlError{
           .sqlstate = ERRCODE_T_R_SERIALIZATION_FAILURE,
           .message = fmt::format("this gateway has not applied DDL log position {}", position),
@@ -118,17 +157,6 @@ void wait_for_timestamp(uint64_t position) {
   const auto response =
       call_master(get_backend_client(), kWaitForDdlMethod, request, kTimestampTimeout);
   if (response) advance_catalog_timestamp({response->effective_timestamp()});
-}
-
-/// Returns a timestamp between all acknowledged writes and those that begin later. It needs no
-/// tablet of the table.
-Timestamp fetch_lock_time(Oid relation_id) {
-  const TableHandle table = open_stored_table(relation_id);
-  // A removal must be able to free a full server.
-  if (table == nullptr || has_full_server(table->id, kMasterTimeout)) return kMaxTimestamp;
-  const ScanPlan plan{.keys = std::vector<std::string>()};
-  const SnapshotTarget target{table, &plan};
-  return get_or_throw(get_backend_client().get_latest_snapshot({&target, 1})).timestamp;
 }
 
 class RecordedDdl final : public PendingDdl {
@@ -184,7 +212,9 @@ class RecordedDdl final : public PendingDdl {
     for (LoggedStatement& statement : statements) {
       statement.is_nonblocking_restart &= changes_only_rules;
     }
-    get_ddl().running_commit.emplace(get_ddl().changes.elements,
+    const uint64_t request_id = generate_request_id();
+    claim_ddl_commit(request_id);
+    get_ddl().running_commit.emplace(request_id, get_ddl().changes.elements,
                                      statements.empty() ? "" : encode_statements(statements),
                                      read_applied_position());
     for (const pb::SequenceLock& lock : list_sequence_locks()) {
@@ -197,6 +227,7 @@ class RecordedDdl final : public PendingDdl {
   // If the local transaction fails now, the catalog worker replays the entry.
   void finish_commit() override {
     const pb::DdlEntry& entry = get_ddl().running_commit->get_entry();
+    release_ddl_claim();
     clear_sequence_changes();
     get_registration().applied_request_id = entry.request_id();
     if (changes_definitions(entry)) {
@@ -214,6 +245,7 @@ class RecordedDdl final : public PendingDdl {
   void discard_subtransaction(SubTransactionId id) override {
     discard_ddl(id);
     if (!has_pending_ddl()) get_ddl().running_commit.reset();
+    if (get_ddl().claim_subtransaction_id >= id) release_ddl_claim();
   }
 };
 
@@ -250,22 +282,34 @@ void acquire_ddl_lock() {
 
 void release_idle_ddl_lock() {
   if (has_pending_ddl()) return;
-  pg_call([] {
-    const ObjectAddress address = get_catalog_address();
-    UnlockDatabaseObject(address.classId, address.objectId, 0, ExclusiveLock);
-  });
+  if (unlock_catalog()) release_ddl_claim();
 }
 
-void begin_ddl() {
+void begin_ddl(bool changes_only_tablets) {
   get_ddl().has_started = true;
+  if (!changes_only_tablets) widen_ddl_claim();
   if (has_pending_ddl()) return;
+  const uint64_t claim_id = generate_request_id();
+  const auto start_time = std::chrono::steady_clock::now();
   while (true) {
     wait_with_priority(acquire_ddl_lock);
+    if (!has_ddl_claim()) {
+      if (!try_claim_ddl(claim_id, changes_only_tablets)) {
+        unlock_catalog();
+        wait_in_ddl_queue(start_time);
+        continue;
+      }
+      get_ddl().claim_subtransaction_id = GetCurrentSubTransactionId();
+    }
     const uint64_t applied_position = read_applied_position();
     const uint64_t last_position = fetch_last_position();
     if (last_position <= applied_position) return;
-    release_idle_ddl_lock();
-    wait_for_replay(last_position);
+    // The claim stays, or the next DDL of another gateway could pass this one.
+    unlock_catalog();
+    wait_for_replay(last_position, get_transaction().is_retriable() &&
+                                           get_transaction().get_single_write() == nullptr
+                                       ? BlockedReplay::kRetryStatement
+                                       : BlockedReplay::kWait);
   }
 }
 
@@ -273,12 +317,7 @@ void record_statement(LoggedStatement statement) {
   get_ddl().statements.append_element(std::move(statement));
 }
 
-void record_view_lock(Oid relation_id) {
-  if (is_catalog_worker() || commits_with_request()) return;
-  const Oid table_id = find_written_table(relation_id);
-  if (pg_call([&] { return is_nyala_relation(table_id); }))
-    get_ddl().view_locks.append_element({table_id, fetch_lock_time(table_id)});
-}
+WriterLocks& get_writer_locks() { return get_ddl().writer_locks; }
 
 void mark_setval_statement() {
   // A replayed statement that calls setval records nothing.
@@ -292,15 +331,11 @@ void record_table_change(Oid relation_id, const std::string& table_name, pb::Tab
   change.set_table_name(table_name);
   const bool is_removal = removes_tablets(change) || change.has_drop_table();
   const bool is_removal_or_rename = is_removal || change.has_rename_table();
-  if (!change.has_add_range()) record_table_lock(relation_id, is_removal_or_rename);
-  if (is_removal) record_row_removal(relation_id);
-  Timestamp lock_time = kMaxTimestamp;
-  if (is_removal_or_rename && !is_catalog_worker() && !commits_with_request())
-    lock_time = fetch_lock_time(relation_id);
-  for (const auto& [table_id, view_lock_time] : get_ddl().view_locks.elements) {
-    if (table_id == relation_id) lock_time = std::min(lock_time, view_lock_time);
-  }
-  get_ddl().changes.append_element({relation_id, std::move(change), lock_time});
+  const TableTablets tablets = get_changed_tablets(relation_id, change);
+  if (!change.has_add_range()) record_table_lock(tablets, is_removal_or_rename);
+  if (is_removal) record_row_removal(tablets);
+  if (is_removal_or_rename) get_writer_locks().add_table_lock(tablets);
+  get_ddl().changes.append_element({relation_id, std::move(change)});
 }
 
 void record_change_without_effect(Oid relation_id) {
@@ -373,7 +408,7 @@ void mark_entry_applied(const pb::DdlEntry& entry, uint64_t position) {
 void discard_ddl(SubTransactionId subtransaction_id) {
   get_ddl().statements.discard_subtransaction(subtransaction_id);
   get_ddl().changes.discard_subtransaction(subtransaction_id);
-  get_ddl().view_locks.discard_subtransaction(subtransaction_id);
+  get_writer_locks().discard_subtransaction(subtransaction_id);
   roll_back_sequence_changes(subtransaction_id);
 }
 
@@ -387,9 +422,7 @@ uint64_t read_applied_position() {
                             get_shared_state().applied_position);
 }
 
-void wait_for_committed_ddl() {
-  wait_for_replay(fetch_last_position(), /*fails_if_blocking=*/true);
-}
+void wait_for_committed_ddl() { wait_for_replay(fetch_last_position(), BlockedReplay::kFail); }
 
 Result<void> wait_for_applied_ddl(std::span<const std::string> table_names) {
   pb::WaitForDdlRequest request;

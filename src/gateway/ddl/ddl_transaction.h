@@ -10,6 +10,7 @@
 #include <string>
 
 #include "gateway/ddl/logged_statement.h"
+#include "gateway/ddl/writer_locks.h"
 #include "gateway/transaction/pending_ddl.h"
 
 namespace nyala {
@@ -22,8 +23,10 @@ class TableChange;
 /// Returns the DDL as GatewayTransaction uses it. Raises no error.
 PendingDdl& get_pending_ddl();
 
-/// Takes the gateway's DDL lock until the transaction ends, once the local catalog has caught up.
-void begin_ddl();
+/// Takes the gateway's DDL lock until the transaction ends, once the conflicting DDL of other
+/// gateways has ended and the local catalog has caught up. `changes_only_tablets` is for a
+/// statement that only removes rows or changes ranges.
+void begin_ddl(bool changes_only_tablets = false);
 /// Takes the lock without catching up.
 void acquire_ddl_lock();
 /// Undoes begin_ddl if the transaction has recorded nothing.
@@ -32,9 +35,8 @@ void release_idle_ddl_lock();
 /// Raises no error.
 bool has_pending_ddl();
 void record_statement(LoggedStatement statement);
-/// Call it once a statement has replaced, renamed or dropped the relation. If that is a view, a
-/// later removal of its table's rows excludes the writes from now on.
-void record_view_lock(Oid relation_id);
+/// record_table_change adds the locks of tables. Raises no error.
+WriterLocks& get_writer_locks();
 /// Declares that the last recorded statement is the restart of a setval. Raises no error.
 void mark_setval_statement();
 /// `table_name` is the table's name in the cluster before the change.

@@ -11,20 +11,33 @@ extern "C" {
 }
 
 namespace nyala {
+namespace {
 
-std::function<bool()> make_activity_check(std::chrono::steady_clock::duration idle_timeout) {
+constexpr uint32 kWaitClassMask = 0xFF000000;
+
+}  // namespace
+
+std::function<bool()> make_activity_check(std::chrono::steady_clock::duration idle_timeout,
+                                          bool is_lock_wait_idle) {
   using Clock = std::chrono::steady_clock;
   // The backend writes both sampled values as single words, and a stale one costs only one sample.
-  return [idle_timeout, wait_event = std::atomic_ref(MyProc->wait_event_info),
+  return [idle_timeout, is_lock_wait_idle, wait_event = std::atomic_ref(MyProc->wait_event_info),
           last_statement_time = TimestampTz(), last_active_time = Clock::now()] mutable {
     const uint32 event = wait_event.load(std::memory_order_relaxed);
     const TimestampTz statement_time = GetCurrentStatementStartTimestamp();
-    if (std::exchange(last_statement_time, statement_time) != statement_time ||
-        (event != WAIT_EVENT_CLIENT_READ && event != WAIT_EVENT_CLIENT_WRITE)) {
+    const bool is_idle = event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE ||
+                         (is_lock_wait_idle && (event & kWaitClassMask) == PG_WAIT_LOCK);
+    if (std::exchange(last_statement_time, statement_time) != statement_time || !is_idle) {
       last_active_time = Clock::now();
     }
     return Clock::now() - last_active_time < idle_timeout;
   };
+}
+
+bool is_waiting_idly(const PGPROC* process) {
+  const uint32 event = *static_cast<const volatile uint32*>(&process->wait_event_info);
+  return event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE ||
+         event == WAIT_EVENT_PG_SLEEP || (event & kWaitClassMask) == PG_WAIT_LOCK;
 }
 
 }  // namespace nyala

@@ -17,6 +17,11 @@
 #include "gateway/transaction/range_coverage.h"
 #include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/write_errors.h"
+#include "protocol/table_lock_error.h"
+
+extern "C" {
+#include <storage/proc.h>
+}
 
 namespace nyala {
 namespace {
@@ -34,6 +39,10 @@ constexpr Duration kMaxReservationDuration = 20s;
 constexpr int kMinReservationFactor = 2;
 /// Above the time to copy the largest transaction's rows.
 constexpr Duration kTableReservationDuration = 1h;
+/// Exceeds the age that a table's reservation can reach.
+constexpr Duration kMarkReservationDuration = 24h;
+/// For tablets that do not answer. A table must be removable without them.
+constexpr Duration kMaxReservationWait = 5s;
 /// As long as an idle transaction can delay the DDL of another gateway.
 constexpr Duration kMaxIdleReservationDuration = 3s;
 /// So many absence checks are renewed and sent within milliseconds.
@@ -123,14 +132,32 @@ bool is_stale_route(const Result<CommitResult>& result) {
 
 CommitResult get_commit_result(Result<CommitResult> result) {
   if (result) return *std::move(result);
-  if (result.error().code != ErrorCode::kOutcomeUnknown)
-    throw_error(explain_commit_timeout(result.error()));
+  if (result.error().code != ErrorCode::kOutcomeUnknown) {
+    const Error error = explain_commit_timeout(result.error());
+    if (!is_table_lock_error(error)) throw_error(error);
+    throw SqlError{
+        .sqlstate = ERRCODE_LOCK_NOT_AVAILABLE,
+        .message = "could not obtain a lock on a written table in time",
+        .detail = "Another transaction with DDL has locked it. The write has no effect."};
+  }
   // PostgreSQL's own error for the cancellation would imply a rollback.
   QueryCancelPending = false;
   throw SqlError{.sqlstate = ERRCODE_T_R_STATEMENT_COMPLETION_UNKNOWN,
                  .message = "outcome unknown: the transaction commits entirely or not at all",
                  .detail = format_as(result.error()),
                  .hint = "Repeating an upsert is safe; repeating an increment is not."};
+}
+
+Duration get_lock_timeout() {
+  return LockTimeout > 0 ? std::chrono::milliseconds(LockTimeout) : Duration::max();
+}
+
+/// Returns how long a write waits for a table that another transaction has reserved.
+Duration get_table_wait() {
+  // Nothing detects the deadlock of two transactions that have reserved each other's tables.
+  return get_transaction().has_reserved_tables() || get_transaction().get_ddl().has_changes()
+             ? std::min(get_commit_timeout(), get_lock_timeout())
+             : get_lock_timeout();
 }
 
 Duration get_reservation_duration(Duration attempt_duration) {
@@ -161,17 +188,6 @@ void reserve_loaded_tablets(WriteBuffer& buffer) {
                                   .reserves_all_keys = true,
                                   .reservation_duration = kMaxReservationDuration});
   if (!result) release_reserved_keys();
-}
-
-/// Adds a check that allows no outcome. Returns false if `table` has no row to check.
-bool add_failing_check(const TableHandle& table) {
-  ScanPlan plan = get_or_throw(make_projection_plan(table->schema, table->schema.key_columns));
-  plan.limit = 1;
-  ScanResult keys = get_or_throw(get_backend_client().collect_rows(table, std::move(plan)));
-  if (keys.batches.empty()) return false;
-  get_or_throw(get_cluster_transaction().add_writes(
-      table, {{.kind = OperationKind::kUpdate}, std::move(keys.batches.front())}, {}));
-  return true;
 }
 
 /// Removes those of `tables` that have only the locks and checks of rolled-back writes.
@@ -216,13 +232,18 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
     const bool reserves_all_keys = absence_checks.has_failed_check();
     const auto renewal_duration =
         std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now() - start_time);
-    const Duration reservation_duration = get_reservation_duration(
-        attempt_duration.value_or(0s) + (reserves_all_keys ? renewal_duration : 0s));
+    // A longer duration makes a commit older, and so lets the marks pass their own reservation.
+    const Duration reservation_duration =
+        has_only_marks && !attempt_duration && get_transaction().has_reserved_tables()
+            ? kMarkReservationDuration
+            : get_reservation_duration(attempt_duration.value_or(0s) +
+                                       (reserves_all_keys ? renewal_duration : 0s));
     Result<CommitResult> result = added.and_then([&](bool) {
       return get_backend_client().commit_writes(
           get_cluster_transaction(),
           {.timeout = get_commit_timeout(),
            .max_timeout_extension = get_max_timeout_extension(),
+           .lock_timeout = get_table_wait(),
            .reports_row_outcomes = mode == CommitMode::kReportOutcomes,
            .reserves_rejected_keys = attempt_duration || reserves_all_keys,
            .reserves_all_keys = reserves_all_keys,
@@ -375,14 +396,10 @@ bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_durati
 
 std::optional<CommitResult> commit_marks(WriteBuffer& marks,
                                          std::optional<Duration> attempt_duration) {
-  // A commit ends its coordinator's reservation, and waits for that of any other.
-  const auto has_reserved_table = [&](const WriteChunk& mark) {
-    return get_transaction().is_table_reserved(marks.get_stored_table(mark.relation_id)->id);
-  };
+  // A commit ends its coordinator's reservation.
   Transaction* const reserving_transaction = &get_cluster_transaction();
   std::unique_ptr<Transaction> separate_transaction;
-  if (!attempt_duration && get_transaction().has_reserved_tables() &&
-      std::ranges::none_of(marks.get_checks(), has_reserved_table)) {
+  if (!attempt_duration && get_transaction().has_reserved_tables()) {
     separate_transaction = get_backend_client().create_transaction();
     get_process_context().cluster.transaction = separate_transaction.get();
   }
@@ -396,23 +413,21 @@ std::optional<CommitResult> commit_marks(WriteBuffer& marks,
   return result;
 }
 
-void reserve_table_keys(std::span<const TableHandle> tables) {
+bool reserve_table_keys(std::span<const TableHandle> tables, bool has_unlocked_table) {
   absl::Cleanup clear_after_error = release_reserved_keys;
-  // Only a commit that is rejected reserves keys.
-  if (!std::ranges::any_of(tables, add_failing_check)) return;
   for (const TableHandle& table : tables)
     get_cluster_transaction().lock_tablets(table, kMaxTimestamp);
-  const auto reject_commit = [](TransactionId, Timestamp, Callback<Timestamp> on_done) {
-    on_done(make_error(ErrorCode::kConflict, "the transaction only reserves keys"));
-  };
-  get_or_throw(get_backend_client().commit_writes(
+  const Result<CommitResult> result = get_backend_client().commit_writes(
       get_cluster_transaction(),
-      {.timeout = get_commit_timeout(),
-       .reserves_rejected_keys = true,
+      {.timeout = std::min(get_commit_timeout(), kMaxReservationWait),
+       .lock_timeout = std::min(get_commit_timeout(), get_lock_timeout()),
+       .only_reserves_tablets = true,
        .reservation_duration = kTableReservationDuration,
-       .is_reservation_needed = make_activity_check(kMaxIdleReservationDuration),
-       .decide_in_catalog = reject_commit}));
-  std::move(clear_after_error).Cancel();
+       .is_reservation_needed =
+           make_activity_check(kMaxIdleReservationDuration, has_unlocked_table)});
+  pg_call([] { CHECK_FOR_INTERRUPTS(); });
+  if (result) std::move(clear_after_error).Cancel();
+  return result.has_value();
 }
 
 void release_reserved_keys() {

@@ -28,10 +28,11 @@ bool evaluate_checks(WriteBuffer& checks, std::optional<Duration> attempt_durati
 std::optional<CommitResult> commit_marks(WriteBuffer& marks,
                                          std::optional<Duration> attempt_duration);
 
-/// Makes the other writers of `tables` wait until this backend's next commit or
-/// release_reserved_keys, or until it has waited for its client for 3 s. That only avoids
-/// conflicts, and does nothing if no table has a row. It replaces any earlier reservation.
-void reserve_table_keys(std::span<const TableHandle> tables);
+/// Makes the other writers of the tablets of `tables` wait until this backend's next commit or
+/// release_reserved_keys, or until it has waited for its client for 3 s. It replaces any earlier
+/// reservation, and returns false if a tablet has not answered in time. `has_unlocked_table` means
+/// that a waiting writer can hold a local lock, so that waiting for such a lock ends it too.
+bool reserve_table_keys(std::span<const TableHandle> tables, bool has_unlocked_table);
 
 /// Releases the keys that the backend has reserved. Raises no error.
 void release_reserved_keys();

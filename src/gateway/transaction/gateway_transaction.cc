@@ -90,22 +90,15 @@ void GatewayTransaction::require_retry(Relation relation, std::string_view key) 
   checks.flush_checks();
 }
 
-bool GatewayTransaction::is_table_reserved(TableId id) const {
-  return std::ranges::any_of(reserved_tables_,
-                             [&](const auto& entry) { return entry.first->id == id; });
+void GatewayTransaction::release_tables() {
+  if (!reservation_.is_empty() && reservation_.discard_subtransaction(TopSubTransactionId))
+    release_reserved_keys();
 }
 
-void GatewayTransaction::reserve_table(const TableHandle& table) {
-  if (!is_table_reserved(table->id))
-    reserved_tables_.emplace_back(table, GetCurrentSubTransactionId());
-  has_reserved_keys_ = true;
-  reserve_table_keys(std::vector(std::from_range, reserved_tables_ | std::views::keys));
-}
-
-void GatewayTransaction::release_tables(SubTransactionId subtransaction_id) {
-  // One reservation covers all tables, so they stay reserved as long as the first one does.
-  if (!reserved_tables_.empty() && reserved_tables_.front().second < subtransaction_id) return;
-  reserved_tables_.clear();
+void GatewayTransaction::release_abandoned_keys(SubTransactionId subtransaction_id) {
+  const bool has_reserved_tables = !reservation_.is_empty();
+  if (!reservation_.discard_subtransaction(subtransaction_id)) return;
+  has_reserved_keys_ |= has_reserved_tables;
   // The next attempt needs the reservation of this one.
   if (!is_attempt_running_ && std::exchange(has_reserved_keys_, false)) release_reserved_keys();
 }
@@ -175,6 +168,7 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
   if (!has_changes()) return 0;
   const bool has_ddl = ddl_.has_changes();
   if (!is_atomic_commit_enabled() && !has_ddl && can_commit_per_row(writes_)) {
+    release_tables();
     return commit_per_row(writes_);
   }
   if (has_ddl) {
@@ -270,7 +264,7 @@ void GatewayTransaction::discard_subtransaction(SubTransactionId subtransaction_
   }
   writes_.discard_subtransaction(subtransaction_id);
   row_locks_.discard_subtransaction(subtransaction_id);
-  release_tables(subtransaction_id);
+  release_abandoned_keys(subtransaction_id);
 }
 
 void GatewayTransaction::end_transaction(bool is_committed) {
@@ -286,7 +280,7 @@ void GatewayTransaction::end_transaction(bool is_committed) {
   } else {
     marks_.clear_marks();
   }
-  release_tables(TopSubTransactionId);
+  release_abandoned_keys(TopSubTransactionId);
   snapshots_ = {};
   is_retriable_ = false;
   must_retry_ &= is_attempt_running_;

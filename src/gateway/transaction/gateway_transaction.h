@@ -14,6 +14,7 @@
 #include "gateway/transaction/rolled_back_writes.h"
 #include "gateway/transaction/row_locks.h"
 #include "gateway/transaction/statement_marks.h"
+#include "gateway/transaction/table_reservation.h"
 
 namespace nyala {
 
@@ -56,6 +57,7 @@ class GatewayTransaction {
   WriteBuffer& get_writes() { return writes_; }
   RowLocks& get_row_locks() { return row_locks_; }
   StatementMarks& get_marks() { return marks_; }
+  TableReservation& get_reservation() { return reservation_; }
   const PendingDdl& get_ddl() const { return ddl_; }
   TransactionSnapshots& get_snapshots() { return snapshots_; }
   bool has_changes() const {
@@ -91,11 +93,9 @@ class GatewayTransaction {
   void require_retry() { must_retry_ = true; }
   /// The same, and the commit reserves `key` for the next attempt. Requires C++ mode.
   void require_retry(Relation relation, std::string_view key);
-  /// Adds `table` to those of reserve_table_keys, for the rest of the transaction. Requires C++
-  /// mode.
-  void reserve_table(const TableHandle& table);
-  bool has_reserved_tables() const { return !reserved_tables_.empty(); }
-  bool is_table_reserved(TableId id) const;
+  bool has_reserved_tables() const { return !reservation_.is_empty(); }
+  /// Ends the TableReservation before a commit that neither needs nor ends it.
+  void release_tables();
   bool must_retry() const { return must_retry_; }
   bool is_retriable() const { return is_retriable_; }
   const PlannedStmt* get_single_write() const { return single_write_; }
@@ -132,8 +132,8 @@ class GatewayTransaction {
 
  private:
   void reserve_conflicting_keys();
-  /// Releases the reserved tables, unless one was reserved before the subtransaction.
-  void release_tables(SubTransactionId subtransaction_id);
+  /// Releases the reserved keys, unless a table was reserved before the subtransaction.
+  void release_abandoned_keys(SubTransactionId subtransaction_id);
   /// Returns nothing unless the transaction is retriable.
   std::optional<Duration> get_attempt_duration() const;
   /// Returns the number of operations that changed a row, or nothing after a conflict.
@@ -161,8 +161,7 @@ class GatewayTransaction {
   /// A failing check for each key of require_retry.
   WriteBuffer conflicts_;
   bool has_reserved_keys_ = false;
-  /// The tables of reserve_table, each with the subtransaction that first reserved it.
-  std::vector<std::pair<TableHandle, SubTransactionId>> reserved_tables_;
+  TableReservation reservation_;
   CommitGuard guard_;
   bool is_guard_extended_ = false;
 };

@@ -16,5 +16,12 @@ bool has_remaining_write_path(Oid table_id);
 /// Returns the table that receives other transactions' writes to the relation if that is a view,
 /// or InvalidOid.
 Oid find_written_table(Oid view_id);
+/// True if other transactions see the relation as a partition.
+bool is_committed_partition(Oid relation_id);
+/// True if the committed schema and name of the relation denote any relation in this transaction.
+bool is_committed_name_in_use(Oid relation_id);
+/// `relation_id` is the table or a view that writes it. True if its committed name, or that of a
+/// view which writes it, passes writes to another table in this transaction.
+bool has_redirected_name(Oid relation_id, Oid table_id);
 
 }  // namespace nyala

@@ -21,8 +21,9 @@ namespace {
 struct TableRead {
   TableReadTimes get_times() const {
     TableReadTimes result = times;
-    if (!get_transaction().get_writes().is_empty())
-      result.locked_time = std::min(result.locked_time, lock_time);
+    if (get_transaction().get_writes().is_empty()) return result;
+    result.locked_time = std::min(result.locked_time, lock_time);
+    result.removal_time = std::min(result.removal_time, range_lock_time);
     return result;
   }
 
@@ -30,13 +31,15 @@ struct TableRead {
   TableHandle table;
   TableReadTimes times;
   Timestamp lock_time = kMaxTimestamp;
-  bool has_row_removal = false;
+  Timestamp range_lock_time = kMaxTimestamp;
+  std::vector<TableTablets> removed_tablets;
 };
 
 }  // namespace
 
 struct TransactionReads {
   std::map<Oid, TableRead> by_relation;
+  bool is_ddl_scan_running = false;
 };
 
 namespace {
@@ -58,6 +61,19 @@ bool is_table_replaced(const TableHandle& table, Timestamp snapshot) {
 
 }  // namespace
 
+void reserve_checked_tablets(Oid relation_id, TableId table_id) {
+  if (!get_transaction().get_ddl().has_started() || has_requested_timestamp() ||
+      get_transaction_context().reads.get_state().is_ddl_scan_running) {
+    return;
+  }
+  std::vector<TableTablets> tablets;
+  for (const auto& [id, read] : get_table_reads()) {
+    if (is_locked_against_writes(id)) tablets.append_range(read.removed_tablets);
+  }
+  if (has_locked_write_path(relation_id)) tablets.push_back({relation_id, table_id});
+  get_transaction().get_reservation().reserve_tablets(tablets);
+}
+
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot) {
   if (!snapshot) return;
   TableRead& read = get_table_reads()[relation_id];
@@ -69,17 +85,23 @@ void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snap
     times.locked_time = snapshot;
   for (auto& [id, other] : get_table_reads()) {
     // The rollback of a removal releases its lock.
-    if (other.has_row_removal && is_locked_against_writes(id))
-      other.times.locked_time = std::min(other.times.locked_time, snapshot);
+    if (!other.removed_tablets.empty() && is_locked_against_writes(id))
+      other.times.removal_time = std::min(other.times.removal_time, snapshot);
   }
 }
 
-void record_row_removal(Oid relation_id) { get_table_reads()[relation_id].has_row_removal = true; }
+void record_row_removal(const TableTablets& tablets) {
+  get_table_reads()[tablets.relation_id].removed_tablets.push_back(tablets);
+}
 
 void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
                   const std::function<void()>& function) {
   std::map<Oid, TableRead> reads = std::exchange(get_table_reads(), {});
-  const absl::Cleanup restore_reads = [&] { get_table_reads() = std::move(reads); };
+  bool& is_running = get_transaction_context().reads.get_state().is_ddl_scan_running;
+  const absl::Cleanup restore_reads = [&, was_running = std::exchange(is_running, true)] {
+    get_table_reads() = std::move(reads);
+    is_running = was_running;
+  };
   function();
   // The scan of a table that the transaction has created or truncated reads no tablet.
   if (const auto scan = get_table_reads().extract(relation_id)) {
@@ -98,14 +120,16 @@ void require_unchanged_table(Oid relation_id, const TableHandle& table) {
   times.locked_time = std::min(times.locked_time, fetch_latest_snapshot(table));
 }
 
-void record_table_lock(Oid relation_id, bool removes_rows) {
-  const auto entry = get_table_reads().find(relation_id);
+void record_table_lock(const TableTablets& tablets, bool removes_rows) {
+  const auto entry = get_table_reads().find(tablets.relation_id);
   if (entry == get_table_reads().end() || entry->second.times.any_time == kMaxTimestamp) return;
   TableRead& read = entry->second;
   // A query before ADD COLUMN must not make a migration fail under a stream of writes.
   if (read.lock_time != kMaxTimestamp || (!removes_rows && read.times.copy_time == kMaxTimestamp))
     return;
-  read.lock_time = fetch_latest_snapshot(read.table);
+  get_transaction().get_reservation().reserve_tablets({&tablets, 1});
+  Timestamp& time = tablets.range ? read.range_lock_time : read.lock_time;
+  time = std::min(time, fetch_latest_snapshot(read.table));
 }
 
 void clear_table_reads() { get_table_reads().clear(); }

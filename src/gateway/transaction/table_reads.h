@@ -8,6 +8,7 @@
 
 #include "client/table.h"
 #include "gateway/postgres.h"
+#include "gateway/transaction/table_reservation.h"
 
 namespace nyala {
 
@@ -17,12 +18,17 @@ struct TableReadTimes {
   /// While the transaction held a lock that excludes writers. If the transaction has writes,
   /// which may stem from an earlier scan, the time of record_table_lock counts too.
   Timestamp locked_time = kMaxTimestamp;
+  /// The same for the tablets that the transaction removes, whose lock concerns no other range.
+  Timestamp removal_time = kMaxTimestamp;
   /// By a statement that writes, and so may have copied the rows.
   Timestamp copy_time = kMaxTimestamp;
   /// By a check of row sizes, which conflicts only with writes that grow a row.
   Timestamp row_size_check_time = kMaxTimestamp;
 };
 
+/// Call it before a scan's snapshot is taken. Makes the writers wait who would otherwise fail the
+/// commit after that scan.
+void reserve_checked_tablets(Oid relation_id, TableId table_id);
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot);
 /// Runs `function`, and records its scan of the relation only in the field `read_time`.
 void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
@@ -31,11 +37,11 @@ void run_ddl_scan(Oid relation_id, Timestamp TableReadTimes::* read_time,
 void mark_reads_as_copies();
 /// Sets the locked_time of a relation without scanning it.
 void require_unchanged_table(Oid relation_id, const TableHandle& table);
-/// Declares that DDL has locked the relation. `removes_rows` means that its name loses the rows.
-void record_table_lock(Oid relation_id, bool removes_rows);
-/// Declares that DDL removes rows of the relation. Every later scan, of any table, counts for its
-/// locked_time: a writer that the scan misses must not lose its rows.
-void record_row_removal(Oid relation_id);
+/// Declares that DDL has locked `tablets`. `removes_rows` means that their name loses the rows.
+void record_table_lock(const TableTablets& tablets, bool removes_rows);
+/// Declares that DDL removes `tablets`. Every later scan, of any table, counts for their
+/// removal_time: a writer that the scan misses must not lose its rows.
+void record_row_removal(const TableTablets& tablets);
 /// Call it before the transaction's only statement is repeated. Raises no error.
 void clear_table_reads();
 /// Raises no error.

@@ -1,4 +1,4 @@
-"""A driver that wraps each statement in a transaction block can still free a full disk."""
+"""A driver that wraps each statement in a transaction block can safely free a full disk."""
 
 from contextlib import suppress
 
@@ -7,11 +7,12 @@ import pytest
 from cluster_control import wait_until
 from faults.disks import fill_disk, mount_small_disks
 from process.python.test_full_disks import create_single_server_cluster
-from sql.statements import try_statement
+from sql.statements import execute_statements, try_statement
 
 
 @pytest.mark.usefixtures("mount_namespace")
-def test_truncate_commits_in_a_block_on_a_full_disk(create_cluster):
+@pytest.mark.parametrize("has_later_write", [False, True])
+def test_truncate_in_a_block_on_a_full_disk(create_cluster, has_later_write):
     cluster = create_single_server_cluster(create_cluster)
     with mount_small_disks(cluster, "200m", "tserver-0"):
         session = cluster.open_connection()
@@ -26,5 +27,8 @@ def test_truncate_commits_in_a_block_on_a_full_disk(create_cluster):
             return f"the disk of {cluster.get_node('tserver-0')['address']} is full" in status
 
         wait_until(is_disk_reported_full)
-        outcomes = [try_statement(session, text) for text in ("BEGIN", "TRUNCATE files", "COMMIT")]
-        assert outcomes == ["BEGIN", "TRUNCATE TABLE", "COMMIT"]
+        execute_statements(session, "BEGIN", "TRUNCATE files")
+        if has_later_write:
+            (cluster.directory / "tserver-0" / "filler").unlink()
+            nyala.connect(cluster.directory).open_table("files").upsert({"id": [2]})
+        assert try_statement(session, "COMMIT") == ("40001" if has_later_write else "COMMIT")

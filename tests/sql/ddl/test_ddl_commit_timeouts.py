@@ -29,3 +29,23 @@ def test_commit_without_a_majority_times_out(create_cluster, script):
             assert outcome.result(MAX_COMMIT_SECONDS) in ("40003", "57014", "58000")
         finally:
             session.cancel()
+
+
+def test_commit_of_statements_without_a_majority_times_out(create_cluster):
+    cluster = create_cluster(masters=1)
+    cluster.open_connection().execute("CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1)")
+    sessions = [cluster.open_connection() for _ in range(3)]
+    cluster.kill_nodes("tserver-0", "tserver-1")
+    scripts = [
+        "BEGIN; TRUNCATE t; INSERT INTO t VALUES (1); SET statement_timeout = '1s'",
+        "BEGIN; TRUNCATE t; INSERT INTO t VALUES (1); SET nyala.commit_timeout = '1s'",
+        "BEGIN; TRUNCATE t; SET statement_timeout = '1s'",
+    ]
+    with ThreadPoolExecutor() as executor:
+        for session, script in zip(sessions, scripts, strict=True):
+            session.execute(script)
+            outcome = executor.submit(try_statement, session, "COMMIT")
+            try:
+                assert outcome.result(MAX_COMMIT_SECONDS) in ("40003", "57014", "58000")
+            finally:
+                session.cancel()

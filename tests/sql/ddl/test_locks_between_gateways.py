@@ -1,7 +1,5 @@
 """Where a lock would make PostgreSQL's writer wait, no acknowledged write is lost."""
 
-from contextlib import suppress
-
 import nyala
 import pytest
 from psycopg.pq import DiagnosticField, ExecStatus
@@ -28,6 +26,13 @@ MIGRATIONS = [
     ["DROP VIEW outer_view", COPY],
     ["ALTER VIEW outer_view OWNER TO CURRENT_USER", COPY],
     ["ALTER VIEW outer_view ALTER value DROP DEFAULT", COPY],
+    ["CREATE OR REPLACE VIEW outer_view AS TABLE source"],
+    ["ALTER VIEW outer_view RENAME TO old", "CREATE VIEW outer_view AS TABLE source"],
+    ["DROP VIEW inner_view CASCADE", "CREATE VIEW outer_view AS TABLE source"],
+    ["DROP VIEW outer_view", "ALTER TABLE source RENAME TO outer_view"],
+    ["ALTER TABLE t RENAME TO old", "ALTER TABLE source RENAME TO t"],
+    ["ALTER TABLE t RENAME TO old", "CREATE TABLE t (id int)"],
+    ["ALTER TABLE t RENAME TO old", "CREATE VIEW t AS TABLE source"],
     ["DROP TABLE t CASCADE", "CREATE TABLE t AS TABLE source"],
     ["DROP TABLE t CASCADE", "CREATE TABLE t (id int)"],
     ["DROP TABLE t CASCADE", "ALTER TABLE source RENAME TO t"],
@@ -102,6 +107,23 @@ def test_removal_excludes_writers_from_the_switch_of_a_view(
     assert try_statement(owner, "COMMIT") == ("COMMIT" if is_rolled_back else "40001")
 
 
+@pytest.mark.parametrize(
+    "statements",
+    [
+        ["ALTER TABLE t RENAME TO renamed"],
+        ["ALTER TABLE t RENAME TO renamed", "CREATE VIEW t AS TABLE renamed"],
+        ["ALTER TABLE t RENAME TO renamed", "ALTER TABLE renamed RENAME TO t"],
+        ["CREATE OR REPLACE VIEW outer_view AS TABLE t"],
+        ["DROP VIEW outer_view", "CREATE VIEW outer_view AS TABLE t"],
+    ],
+    ids="; ".join,
+)
+def test_name_that_keeps_its_table_causes_no_conflict(gateway_pair, owner, statements):
+    execute_statements(owner, "BEGIN", *statements)
+    insert_row(gateway_pair, "gateway")
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
 def test_truncate_and_copy_in_one_query_keeps_a_later_write(gateway_pair, owner):
     owner.execute("DELETE FROM t")
     connection = owner.pgconn
@@ -129,19 +151,14 @@ def test_rolled_back_lock_causes_no_conflict(gateway_pair, owner, statement):
 @pytest.mark.parametrize("is_empty", [False, True])
 @pytest.mark.parametrize("statements", RELOADS, ids="; ".join)
 def test_write_after_truncate_survives(gateway_pair, owner, statements, is_empty, writer):
-    """The write waits for the reload, or makes it fail if the table is empty or it is idle."""
+    """The write waits for the reload, or makes it fail if that is idle."""
     if is_empty:
         owner.execute("DELETE FROM t")
     execute_statements(owner, "BEGIN", *statements)
     write = gateway_pair.start_call(insert_row, gateway_pair, writer)
     expected_outcomes = ["40001"] if write.done() else ["COMMIT", "40001"]
     assert try_statement(owner, "COMMIT") in expected_outcomes
-    try:
-        write.result()
-    except nyala.WriteError as error:
-        # The client cannot tell whether the old tablet has applied an attempt that timed out.
-        assert error.result.counts == {nyala.RowOutcome.UNKNOWN: 1}
-        insert_row(gateway_pair, writer)
+    write.result()
     assert try_statement(owner, "SELECT value FROM t WHERE id = 2") == [(2,)]
 
 
@@ -162,8 +179,7 @@ def test_reload_commits_beside_writers(gateway_pair, owner):
 
     def write_rows():
         while is_running:
-            with suppress(nyala.WriteError):
-                table.upsert({"id": [2], "value": [2]})
+            table.upsert({"id": [2], "value": [2]})
 
     writes = gateway_pair.start_call(write_rows)
     outcome = try_statement(owner, f"BEGIN; TRUNCATE t; {RELOAD}; COMMIT")
@@ -193,6 +209,26 @@ def test_replaced_range_conflicts_with_its_writers(
     execute_statements(owner, "BEGIN", statement)
     gateway_pair.open_table("p").insert({"id": [written_id]})
     assert try_statement(owner, "COMMIT") == expected_outcome
+
+
+@pytest.mark.parametrize(
+    "lock",
+    [
+        "CREATE OR REPLACE VIEW facade AS SELECT id FROM archive",
+        "ALTER VIEW facade OWNER TO CURRENT_USER",
+        "ALTER TABLE p DISABLE TRIGGER ALL",
+    ],
+)
+def test_range_drop_keeps_the_earlier_locks_of_its_table(gateway_pair, owner, lock):
+    owner.execute("""
+        CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id) WITH (tablets = 1);
+        CREATE TABLE low PARTITION OF p FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high PARTITION OF p FOR VALUES FROM (10) TO (20);
+        CREATE VIEW facade AS TABLE p
+    """)
+    execute_statements(owner, "BEGIN", lock, "INSERT INTO archive TABLE p", "DROP TABLE low")
+    gateway_pair.open_session(1).execute("INSERT INTO facade VALUES (11)")
+    assert try_statement(owner, "COMMIT") == "40001"
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,7 @@
 """Neither setval nor ALTER SEQUENCE repeats values through a retry, a rollback or a backup."""
 
 import pytest
+from cluster_control import wait_until
 from sql.paused_statement import PAUSE, run_with_pause
 from sql.statements import execute_statements, try_statement
 
@@ -95,3 +96,29 @@ def test_retry_does_not_add_to_an_aborted_setval(
     )
     assert outcome == expected_outcome
     assert session.execute("SELECT nextval('numbers')").fetchone()[0] in expected_values
+
+
+@pytest.mark.parametrize(
+    ("statement", "expected_outcome"),
+    [
+        (f"SELECT setval('t_id_seq', max(id)) FROM t WHERE {PAUSE}", [(5,)]),
+        (f"DO $$BEGIN PERFORM setval('t_id_seq', max(id)) FROM t WHERE {PAUSE}; END$$", "DO"),
+    ],
+)
+@pytest.mark.parametrize("is_prepared", [False, True])
+def test_setval_is_retried_after_alter_table(
+    gateway_pair, statement, expected_outcome, is_prepared
+):
+    session, observer = gateway_pair.owner, gateway_pair.open_session(0)
+    session.execute("CREATE TABLE t (id serial PRIMARY KEY); INSERT INTO t VALUES (5)")
+    session.execute("SET test.lock_id = '1'")
+    observer.execute("SELECT pg_advisory_lock(1)")
+    is_blocking = "SELECT FROM pg_stat_activity WHERE %s = ANY (pg_blocking_pids(pid))"
+    session.prepare_threshold = 0 if is_prepared else None
+    outcome = gateway_pair.start_statement(session, statement)
+    wait_until(lambda: observer.execute(is_blocking, [observer.info.backend_pid]).fetchall())
+    change = gateway_pair.start_statement(gateway_pair.open_session(1), "ALTER TABLE t ADD x int")
+    wait_until(lambda: observer.execute(is_blocking, [session.info.backend_pid]).fetchall())
+    observer.execute("SELECT pg_advisory_unlock(1)")
+    assert (outcome.result(), change.result()) == (expected_outcome, "ALTER TABLE")
+    assert try_statement(observer, "SELECT nextval('t_id_seq')") == [(6,)]

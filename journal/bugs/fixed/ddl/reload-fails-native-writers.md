@@ -11,6 +11,6 @@ The closed tablet rejects the resend only after checking its retry records. But 
 would not do, because a split tablet uses it without checking its records. A new status or error code would have needed a cluster version, and `kRenewable` would
 have made the client resend to the closed tablet without looking for its successor.
 
-**Cost.** None. A write whose attempt times out just as the tablet is deleted, after 250 ms or a multiple of 5 s, is still `UNKNOWN`, because no server has its records.
+**Cost.** None. A write whose attempt times out just as the tablet is deleted, after 250 ms or a multiple of 5 s, was still `UNKNOWN`, because no server has its records. [A later fix](long-reload-makes-writes-unknown.md) keeps such writes out of the log.
 
 **Test.** `test_native_write_that_is_resent_during_a_reload_succeeds` in `tests/sql/ddl/test_locks_between_gateways.py`.

@@ -12,5 +12,6 @@ If so, the table must be unchanged since its first rename, the first switch of s
 drop must work beside writers and without the tablets. Its row is gone in PostgreSQL too.
 
 **Cost.** Such a swap needs the old tablets, and fails with 40001 if the table is written meanwhile. In a block, a rename of a table and a change of an updatable view take a timestamp.
+[A later fix](swap-by-renames-strands-write.md) makes the writers wait, and covers swaps without a drop.
 
 **Test.** `test_removal_excludes_writers_from_the_switch_of_a_view`, `test_migration_fails_only_after_concurrent_write` and `test_swap_excludes_writers_from_its_first_rename` in `tests/sql/ddl/test_locks_between_gateways.py`.

@@ -13,6 +13,7 @@ checks it if PostgreSQL would keep a waiting write: after a truncation, or if th
 because it must work without the tablets, and the row is gone in PostgreSQL too. `TRUNCATE` also reserves its table, as a rewrite does, so that writers wait.
 With both, `BEGIN; TRUNCATE; COMMIT` could no longer free a full disk, whose tablets do not vote. So both are skipped while the masters report a full server of the table.
 A write that another server accepts meanwhile is then ordered before the removal, unless a scan follows.
+[A later fix](swap-by-renames-strands-write.md) removed that exception, and the failures on empty tables and partitions below.
 
 **Cost.** `TRUNCATE` in a block needs the old tablets, and conflicts with DDL on other gateways. It fails with 40001 if an empty table or a partition is written meanwhile, or after
 3 s of idleness. A native write that waits for over 250 ms is sent again, and so [ended as `UNKNOWN`](reload-fails-native-writers.md). A drop that a query follows needs the tablets.

@@ -15,6 +15,6 @@ A superuser who removes access outranks every other role.
 | Let any `REVOKE` end any holder | Every role can issue one, and so could abort migrations |
 | Let the waiter poll for the lock | It would lose its position in the queue |
 
-**Cost:** Those holders get 40001, or lose an idle session. One owner can still delay another's DDL.
+**Cost:** Those holders get 40001, or lose an idle session. One owner can [still delay another's DDL](../../open/owner-delays-other-ddl.md).
 
 **Test:** `tests/sql/security/test_ddl_priority.py`.

@@ -6,6 +6,7 @@
 #include <map>
 #include <vector>
 
+#include "gateway/ddl/ddl_claim.h"
 #include "gateway/ddl/ddl_priority.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/ddl/replay/log_follower.h"
@@ -163,7 +164,9 @@ class ReplayWatchdog {
 
 [[noreturn]] void run_watchdog() {
   ReplayWatchdog watchdog;
+  DdlClaimRenewer renewer;
   while (true) {
+    renewer.renew_claim();
     const std::chrono::milliseconds interval = watchdog.check_replay();
     pg_call([&] {
       WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH, interval.count(),

@@ -286,7 +286,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   check_type_references(statement);
   check_collations(statement);
   wait_for_table_users(statement);
-  begin_ddl();
+  begin_ddl(removes_only_rows(statement));
   LoggedStatement logged = capture_statement(planned, query_string);
   if (!IsA(statement, CommentStmt)) check_oid_literals(logged.text);
   const bool restarts_sequences =
@@ -318,8 +318,9 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (advance_command_id() != first_command_id && !removes_only_rows(statement)) {
     if (has_quota) charge_log_quota(logged);
     record_statement(std::move(logged));
-    for (const Oid relation_id : displaced_ids) record_view_lock(relation_id);
+    for (const Oid relation_id : displaced_ids) get_writer_locks().add_view_lock(relation_id);
   }
+  get_writer_locks().exclude_writers();
   run_scheduled_restarts();
   if (restarts_sequences) restart_owned_sequences(castNode(TruncateStmt, statement));
   release_idle_ddl_lock();

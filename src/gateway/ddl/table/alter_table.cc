@@ -7,7 +7,6 @@
 #include "gateway/catalog/range_column.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
-#include "gateway/catalog/table_cache.h"
 #include "gateway/catalog/user_types.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -20,7 +19,6 @@
 #include "gateway/ddl/table/table_rewrite.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
-#include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
@@ -30,7 +28,6 @@ extern "C" {
 #include <commands/tablecmds.h>
 #include <optimizer/optimizer.h>
 #include <parser/parse_coerce.h>
-#include <tcop/pquery.h>
 #include <utils/fmgroids.h>
 }
 
@@ -342,16 +339,6 @@ void add_referencing_tables(TruncateStmt* statement) {
   }
 }
 
-/// Makes the writers of other gateways and native clients wait for a reload instead of failing it.
-void reserve_truncated_table(Oid relation_id) {
-  const bool is_only_statement =
-      get_transaction().is_retriable() && ActivePortal->commandTag == CMDTAG_TRUNCATE_TABLE;
-  const TableId table_id = get_table_id(relation_id);
-  if (is_only_statement || !table_id || get_pending_definition(relation_id).is_truncated) return;
-  if (has_full_server(table_id, get_commit_timeout())) return;
-  get_transaction().reserve_table(get_or_throw(fetch_table(table_id, get_commit_timeout())));
-}
-
 }  // namespace
 
 std::string make_table_name(std::string_view schema_name, std::string_view relation_name) {
@@ -383,9 +370,7 @@ void truncate_tables(TruncateStmt* statement, const RunStatement& run_statement)
   run_statement();
   if (statement->behavior == DROP_CASCADE) pg_call([&] { add_referencing_tables(statement); });
   foreach_node(RangeVar, name, statement->relations) {
-    const Oid relation_id = pg_call([&] { return RangeVarGetRelid(name, NoLock, false); });
-    reserve_truncated_table(relation_id);
-    record_truncated_table(relation_id);
+    record_truncated_table(pg_call([&] { return RangeVarGetRelid(name, NoLock, false); }));
   }
 }
 

@@ -82,7 +82,8 @@ void exclude_unchecked_writes(Oid relation_id) {
   get_or_throw(wait_for_applied_ddl(std::array{table->name}));
   // The transaction's snapshot can be older than such a constraint.
   if (IsolationUsesXactSnapshot()) pg_call([&] { LockRelationOid(relation_id, ShareLock); });
-  if (is_locked_against_writes(relation_id)) get_transaction().reserve_table(table);
+  if (!is_locked_against_writes(relation_id)) return;
+  get_transaction().get_reservation().reserve_tablets({{{relation_id, table->id}}});
 }
 
 /// Requires PostgreSQL mode.

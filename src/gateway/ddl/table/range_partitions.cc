@@ -154,7 +154,7 @@ void change_range(FunctionCallInfo fcinfo, bool is_addition) {
       aclcheck_error(ACLCHECK_NOT_OWNER, OBJECT_TABLE, get_rel_name(relation_id));
     }
   });
-  begin_ddl();
+  begin_ddl(/*changes_only_tablets=*/true);
   const OpenRelation table(relation_id, is_addition ? AccessShareLock : AccessExclusiveLock);
   const ColumnSchema column =
       get_range_column(table.get_relation(), open_relation_table(table.get_relation(), false));
@@ -290,6 +290,7 @@ void record_dropped_range(Oid relation_id, const KeyRange& range) {
   pb::TableChange change;
   *change.mutable_drop_range() = convert_to_message(range);
   record_table_change(relation_id, get_table_name(relation_id), std::move(change));
+  get_writer_locks().exclude_writers();
 }
 
 PlannedStmt* plan_range_options(const PlannerCall& call, NextPlanner plan_next) {

@@ -136,7 +136,7 @@ SavedRows save_table_rows(Oid relation_id) {
   const std::string sql = fmt::format("SELECT {} FROM ONLY {}", fmt::join(outputs, ", "),
                                       get_relation_sql(relation_id));
   if (const TableHandle stored = open_table_for_scan(table.get_relation()))
-    get_transaction().reserve_table(stored);
+    get_transaction().get_reservation().reserve_tablets({{{relation_id, stored->id}}});
   return save_rows([&](DestReceiver* destination) {
     run_ddl_scan(relation_id, &TableReadTimes::locked_time,
                  [&] { run_table_query(relation_id, sql, destination); });

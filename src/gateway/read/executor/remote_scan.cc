@@ -71,6 +71,8 @@ RemoteScan::RemoteScan(CustomScanState& node, Relation relation, List* runtime_v
   PlanState& state = node.ss.ps;
   if (!table_) return;
   register_scan(state.state, table_, state.plan->allParam != nullptr);
+  if ((state.state->es_top_eflags & EXEC_FLAG_EXPLAIN_ONLY) == 0)
+    reserve_checked_tablets(RelationGetRelid(relation), table_->id);
   if (!are_row_locks_checked() || has_requested_timestamp()) return;
   // The versions of written rows are compared with this snapshot, so it must cover their commits.
   for (const SnapshotTarget& target : get_transaction().get_writes().list_updated_targets()) {

@@ -147,9 +147,9 @@ bool PendingScan::check_row(const std::string& key, const PendingRow& pending) {
 
 bool PendingScan::uses_marks() const {
   if (get_transaction().is_retriable() || has_requested_timestamp()) return false;
-  // Marks would end the reservation, and any write after such a scan of DDL fails the commit.
+  // Any write after such a scan of DDL fails the commit.
   return get_statement_context().ddl.cluster_statement == nullptr ||
-         !get_transaction().is_table_reserved(local_table_->table_id);
+         !get_transaction().get_reservation().has_table(local_table_->table_id);
 }
 
 bool PendingScan::has_only_updates(std::string_view key) const {

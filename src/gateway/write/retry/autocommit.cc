@@ -124,12 +124,16 @@ std::optional<uint64_t> commit_attempt(Tuplestorestate* results) {
   return skipped_count;
 }
 
+void throw_changed_definitions() {
+  cpp_call([] {
+    throw_concurrent_ddl("The statement cannot be repeated under the changed definitions.");
+  });
+}
+
 void replace_stale_plan(QueryDesc* query) {
   if (!replan_write(query) || !is_write_node(query->plannedstmt->planTree) ||
       has_side_effects(query->plannedstmt)) {
-    cpp_call([] {
-      throw_concurrent_ddl("The statement cannot be repeated under the changed definitions.");
-    });
+    throw_changed_definitions();
   }
 }
 
@@ -258,6 +262,14 @@ bool run_in_subtransaction(absl::FunctionRef<bool()> run_attempt) {
   return is_successful;
 }
 
+/// Lets the replay of DDL pass that waits for the locks of `query`, which the next attempt may
+/// need.
+void yield_to_replay(QueryDesc* query) {
+  if (!is_blocking_replay() || list_open_cursors() != NIL) return;
+  if (!replan_write(query)) throw_changed_definitions();
+  query->estate->es_auxmodifytables = NIL;
+}
+
 /// `query` itself never runs, because its resources could not be rolled back. No later fetch
 /// can follow one with `row_limit`, because the commit closes the portal.
 void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
@@ -274,12 +286,16 @@ void run_plan_with_side_effects(QueryDesc* query, uint64 row_limit) {
   }
   retry_conflicts(nullptr, [&] {
     get_retry_context().has_declared_holdable_cursor = false;
-    return run_in_subtransaction([&] {
+    const bool is_successful = run_in_subtransaction([&] {
       return run_until_conflict([&] {
                query->estate->es_processed = run_plan_again(query, destination, row_limit);
              }) &&
              commit_function_writes(results);
     });
+    if (is_successful) return true;
+    if (results != nullptr) tuplestore_clear(results);
+    yield_to_replay(query);
+    return false;
   });
   if (!is_streaming) return;
   send_results(results, query->tupDesc, query->dest);
@@ -383,7 +399,9 @@ void retry_autocommit_utility(const UtilityCall& call, NextStep<UtilityCall> run
       check_output_conversion(ActivePortal, ActivePortal->holdStore);
       if (commit_as_procedure()) return true;
     } else {
+      const bool was_blocking = is_blocking_replay();
       restart_transaction();
+      if (was_blocking) wait_for_running_replay();
     }
     cpp_call(wait_for_visible_ddl);
     if (ActivePortal->holdStore != nullptr) tuplestore_clear(ActivePortal->holdStore);

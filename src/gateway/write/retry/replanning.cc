@@ -1,9 +1,11 @@
 #include "gateway/write/retry/replanning.h"
 
+#include <chrono>
 #include <utility>
 
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/shared_state.h"
 #include "gateway/write/retry/session_state.h"
 
 extern "C" {
@@ -17,6 +19,12 @@ extern "C" {
 
 namespace nyala {
 namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// Other sessions can block a replay for as long.
+constexpr auto kMaxReplayWait = std::chrono::seconds(3);
+constexpr long kPollMicroseconds = 1000;
 
 /// The portal owns the locks of the execution, and the transaction those of parser and planner.
 void release_statement_locks(const PlannedStmt* planned) {
@@ -60,11 +68,28 @@ List* plan_portal_statement(ParamListInfo parameters) {
 
 }  // namespace
 
+bool is_blocking_replay() {
+  return get_shared_state().replay_start_time.load() != Clock::time_point() &&
+         is_blocking_catalog_worker();
+}
+
+void wait_for_running_replay() {
+  const Clock::time_point start_time = get_shared_state().replay_start_time;
+  const Clock::time_point deadline = Clock::now() + kMaxReplayWait;
+  while (start_time != Clock::time_point() &&
+         get_shared_state().replay_start_time.load() == start_time && Clock::now() < deadline &&
+         !is_blocking_catalog_worker()) {
+    pg_usleep(kPollMicroseconds);
+    CHECK_FOR_INTERRUPTS();
+  }
+}
+
 // The replay waits for the virtual transaction ID of each earlier user of its tables, so that is
 // unlocked meanwhile. An abort does not need the lock.
-void wait_for_unblocked_ddl() {
+void wait_for_unblocked_ddl(bool was_blocking) {
   VirtualXactLockTableCleanup();
   cpp_call(wait_for_visible_ddl);
+  if (was_blocking) wait_for_running_replay();
   VirtualXactLockTableInsert({MyProc->vxid.procNumber, MyProc->vxid.lxid});
   AcceptInvalidationMessages();
 }
@@ -72,11 +97,18 @@ void wait_for_unblocked_ddl() {
 bool replan_write(QueryDesc* query) {
   // Another portal may depend on the same locks.
   if (list_open_cursors() != NIL) return false;
+  // The portal of a SELECT shares the executor's descriptor.
+  if (ActivePortal->tupDesc != nullptr && ActivePortal->tupDesc == query->tupDesc) {
+    const MemoryContext caller_memory = MemoryContextSwitchTo(ActivePortal->portalContext);
+    ActivePortal->tupDesc = CreateTupleDescCopy(query->tupDesc);
+    MemoryContextSwitchTo(caller_memory);
+  }
   ExecutorFinish(query);
   ExecutorEnd(query);
+  const bool was_blocking = is_blocking_replay();
   release_statement_locks(query->plannedstmt);
   clear_write_uses();
-  wait_for_unblocked_ddl();
+  wait_for_unblocked_ddl(was_blocking);
   const List* plans = plan_portal_statement(query->params);
   if (list_length(plans) != 1) return false;
   query->plannedstmt = linitial_node(PlannedStmt, plans);

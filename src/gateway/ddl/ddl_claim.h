@@ -1,0 +1,44 @@
+// The gateway's side of master/gateway/ddl_queue.h. The session that holds the gateway's DDL lock
+// publishes its claim, and the replay watchdog renews that while the session works. Without an
+// answer from the masters, as from those of version 0.5.0, a transaction does not wait.
+// Requires C++ mode unless stated.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+
+namespace nyala {
+
+/// Asks whether the transaction `claim_id` may begin, and if so publishes its claim. Requires the
+/// DDL lock, which the caller must release before it waits and asks again.
+bool try_claim_ddl(uint64_t claim_id, bool changes_only_tablets);
+/// True if the published claim is this session's.
+bool has_ddl_claim();
+/// Declares that the transaction of the published claim changes definitions.
+void widen_ddl_claim();
+/// Waits for the earlier commits of other gateways, and until this gateway has passed their
+/// entries. It gives up when that would fail, or after the commit timeout.
+void claim_ddl_commit(uint64_t request_id);
+/// Ends this session's published claim, if any. Raises no error.
+void release_ddl_claim();
+
+/// Runs in the replay watchdog, whose latch it has release_ddl_claim set.
+class DdlClaimRenewer {
+ public:
+  DdlClaimRenewer();
+  /// Call it several times a second.
+  void renew_claim();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  /// The last one that was published.
+  uint64_t claim_id_ = 0;
+  bool is_released_ = true;
+  /// By how much the holder's recent waits exceed its work.
+  Clock::duration idle_duration_{};
+  Clock::time_point sample_time_;
+  Clock::time_point renewal_time_;
+};
+
+}  // namespace nyala

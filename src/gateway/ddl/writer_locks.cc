@@ -1,0 +1,128 @@
+#include "gateway/ddl/writer_locks.h"
+
+#include <algorithm>
+#include <chrono>
+#include <ranges>
+
+#include "gateway/backend_client.h"
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_access_method.h"
+#include "gateway/catalog/table_cache.h"
+#include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/relation_locks.h"
+#include "gateway/transaction/request_boundary.h"
+
+namespace nyala {
+namespace {
+
+constexpr Duration kMaxTimestampWait = std::chrono::seconds(5);
+/// After each statement, only so many of the last locks of views are tested for a redirection.
+constexpr size_t kMaxTestedViewCount = 16;
+
+/// False if the client learns of the statement's end only after the commit. Any write may then
+/// count as an earlier one.
+bool can_precede_writes() { return !is_catalog_worker() && !commits_with_request(); }
+
+/// Returns a timestamp between all acknowledged writes and those that begin later, or nothing if
+/// the timestamp voters do not answer. It needs no tablet of `table`.
+std::optional<Timestamp> fetch_lock_time(const TableHandle& table) {
+  const ScanPlan plan{.keys = std::vector<std::string>()};
+  const SnapshotTarget target{table, &plan};
+  const auto result = std::make_shared<std::optional<Result<Snapshot>>>();
+  Client& client = get_backend_client().get_async_client();
+  const OperationId id = client.get_latest_snapshot(
+      {&target, 1}, [result](Result<Snapshot> snapshot) { *result = std::move(snapshot); });
+  const auto deadline =
+      std::chrono::steady_clock::now() + std::min(get_commit_timeout(), kMaxTimestampWait);
+  get_backend_client().wait_until(
+      [&] { return result->has_value() || std::chrono::steady_clock::now() > deadline; });
+  if (!*result) client.cancel_operation(id);
+  pg_call([] { CHECK_FOR_INTERRUPTS(); });
+  if (!*result || !**result) return std::nullopt;
+  return (**result)->timestamp;
+}
+
+}  // namespace
+
+void WriterLocks::add_table_lock(const TableTablets& tablets) {
+  // The rename of a schema does not lock its tables.
+  if (tablets.table_id && can_precede_writes() && is_locked_against_writes(tablets.relation_id))
+    locks_.push_back({.locked_id = tablets.relation_id, .tablets = tablets});
+}
+
+void WriterLocks::add_view_lock(Oid view_id) {
+  if (!can_precede_writes()) return;
+  const Oid relation_id = find_written_table(view_id);
+  if (!pg_call([&] { return is_nyala_relation(relation_id); })) return;
+  if (const TableId table_id = get_table_id(relation_id)) {
+    locks_.push_back({.locked_id = view_id,
+                      .tablets = {relation_id, table_id},
+                      .is_partition = is_committed_partition(view_id)});
+  }
+}
+
+void WriterLocks::exclude_writers() {
+  if (locks_.empty()) return;
+  reserve_locked_tablets();
+  std::optional<Timestamp> time;
+  bool has_fetched = false;
+  for (Lock& lock : locks_) {
+    if (lock.time) continue;
+    const Result<TableHandle> table =
+        open_cached_table(lock.tablets.table_id, get_commit_timeout());
+    if (table && !std::exchange(has_fetched, true)) time = fetch_lock_time(*table);
+    // An earlier time only makes more writes conflict.
+    lock.time = time.value_or(table ? (*table)->earliest_snapshot : Timestamp());
+  }
+}
+
+// Unlike a table's lock, that of a view does not exclude the direct writers of its table. So they
+// wait only if the view is switched, or for the next statement, which may switch it.
+void WriterLocks::reserve_locked_tablets() const {
+  std::vector<TableTablets> tablets;
+  std::vector<TableTablets> provisional_tablets;
+  size_t tested_view_count = 0;
+  for (const Lock& lock : locks_ | std::views::reverse) {
+    if (!lock.is_view()) {
+      if (!lock.time) tablets.push_back(lock.tablets);
+    } else if (++tested_view_count > kMaxTestedViewCount) {
+      continue;
+    } else if (has_redirected_name(lock.locked_id, lock.tablets.relation_id)) {
+      tablets.push_back(lock.tablets);
+    } else if (!lock.time && !lock.is_partition && !is_committed_name_in_use(lock.locked_id)) {
+      provisional_tablets.push_back(lock.tablets);
+    }
+  }
+  get_transaction().get_reservation().reserve_tablets(tablets, provisional_tablets);
+}
+
+void WriterLocks::discard_subtransaction(SubTransactionId subtransaction_id) {
+  while (!locks_.empty() && locks_.back().subtransaction_id >= subtransaction_id) locks_.pop_back();
+}
+
+Timestamp WriterLocks::get_lock_time(Oid relation_id, const std::optional<KeyRange>& range) const {
+  Timestamp time = kMaxTimestamp;
+  for (const Lock& lock : locks_) {
+    if (lock.tablets.relation_id == relation_id && !lock.is_partition &&
+        (!lock.tablets.range || lock.tablets.range == range)) {
+      time = std::min(time, lock.time.value_or(kMaxTimestamp));
+    }
+  }
+  return time;
+}
+
+std::map<Oid, Timestamp> WriterLocks::list_redirected_tables() const {
+  std::map<Oid, Timestamp> times;
+  for (const Lock& lock : locks_) {
+    const Oid relation_id = lock.tablets.relation_id;
+    if (lock.time && !lock.tablets.range && !times.contains(relation_id) &&
+        has_redirected_name(lock.locked_id, relation_id)) {
+      times.emplace(relation_id, *lock.time);
+    }
+  }
+  return times;
+}
+
+}  // namespace nyala

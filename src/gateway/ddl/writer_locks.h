@@ -1,0 +1,55 @@
+// The locks of the current transaction after which a writer that PostgreSQL has made wait would
+// reach other tablets: because the transaction removes them, or gives their name to another table.
+//
+// Such tablets must be unchanged from the end of the locking statement until the commit. Their
+// writers wait meanwhile, as far as TableReservation can make them. Requires C++ mode.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "gateway/transaction/table_reservation.h"
+
+namespace nyala {
+
+class WriterLocks {
+ public:
+  /// For a statement that renames a table, or removes `tablets`.
+  void add_table_lock(const TableTablets& tablets);
+  /// For one that replaces, renames or drops the relation. Ignores all but updatable views.
+  void add_view_lock(Oid view_id);
+  /// Call it before a statement with DDL returns.
+  void exclude_writers();
+  /// Raises no error.
+  void discard_subtransaction(SubTransactionId subtransaction_id);
+
+  /// Returns the time of the first lock that has excluded the writers of a table, or those of its
+  /// `range`, or kMaxTimestamp.
+  Timestamp get_lock_time(Oid relation_id, const std::optional<KeyRange>& range) const;
+  /// Returns the tables of which a locked name now leads to another table, each with the time of
+  /// the first such lock.
+  std::map<Oid, Timestamp> list_redirected_tables() const;
+
+ private:
+  struct Lock {
+    bool is_view() const { return locked_id != tablets.relation_id; }
+
+    /// The table or a view of it.
+    Oid locked_id = InvalidOid;
+    TableTablets tablets;
+    /// Such a view excludes only the writers of its range.
+    bool is_partition = false;
+    SubTransactionId subtransaction_id = GetCurrentSubTransactionId();
+    /// Every write that began after the locking statement has a greater timestamp. Absent until
+    /// exclude_writers.
+    std::optional<Timestamp> time;
+  };
+
+  void reserve_locked_tablets() const;
+
+  /// In the order of their statements.
+  std::vector<Lock> locks_;
+};
+
+}  // namespace nyala

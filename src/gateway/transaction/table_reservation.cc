@@ -1,0 +1,88 @@
+#include "gateway/transaction/table_reservation.h"
+
+#include <algorithm>
+
+#include "gateway/catalog/table_cache.h"
+#include "gateway/postgres/error_bridge.h"
+#include "gateway/transaction/commit.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/relation_locks.h"
+
+namespace nyala {
+namespace {
+
+/// Each change of the reservation costs a log entry on all its tablets.
+constexpr size_t kMaxEntryCount = 64;
+
+}  // namespace
+
+TableHandle select_tablets(TableHandle table, const std::optional<KeyRange>& range) {
+  if (!range) return table;
+  const auto selection = std::make_shared<Table>(*table);
+  std::erase_if(selection->tablets,
+                [&](const TabletRoute& tablet) { return tablet.partition.range != *range; });
+  return selection;
+}
+
+void TableReservation::reserve_tablets(std::span<const TableTablets> tablets) {
+  const size_t old_count = entries_.size();
+  add_entries(tablets, /*is_provisional=*/false);
+  if (entries_.size() != old_count) send_reservation(old_count);
+}
+
+void TableReservation::reserve_tablets(std::span<const TableTablets> tablets,
+                                       std::span<const TableTablets> provisional_tablets) {
+  const size_t removed_count = std::erase_if(entries_, [&](const Entry& entry) {
+    const auto needs_entry = [&](const TableTablets& needed) {
+      return entry.tablets.contains_tablets(needed);
+    };
+    return entry.is_provisional && std::ranges::none_of(tablets, needs_entry) &&
+           std::ranges::none_of(provisional_tablets, needs_entry);
+  });
+  const size_t old_count = entries_.size();
+  add_entries(tablets, /*is_provisional=*/false);
+  add_entries(provisional_tablets, /*is_provisional=*/true);
+  if (removed_count != 0 || entries_.size() != old_count) send_reservation(old_count);
+}
+
+bool TableReservation::has_table(TableId id) const {
+  return std::ranges::any_of(entries_,
+                             [&](const Entry& entry) { return entry.tablets.table_id == id; });
+}
+
+bool TableReservation::discard_subtransaction(SubTransactionId subtransaction_id) {
+  if (!entries_.empty() && entries_.front().subtransaction_id < subtransaction_id) return false;
+  entries_.clear();
+  return true;
+}
+
+void TableReservation::add_entries(std::span<const TableTablets> tablets, bool is_provisional) {
+  for (const TableTablets& added : tablets) {
+    const auto existing = std::ranges::find_if(
+        entries_, [&](const Entry& entry) { return entry.tablets.contains_tablets(added); });
+    if (existing != entries_.end()) {
+      existing->is_provisional &= is_provisional;
+    } else if (added.table_id && entries_.size() < kMaxEntryCount) {
+      const Result<TableHandle> table = fetch_table(added.table_id, get_commit_timeout());
+      // The commit reports that concurrent DDL has dropped the table.
+      if (!table && table.error().code == ErrorCode::kNotFound) continue;
+      entries_.push_back({added, select_tablets(get_or_throw(table), added.range),
+                          GetCurrentSubTransactionId(), is_provisional});
+    }
+  }
+}
+
+void TableReservation::send_reservation(size_t first_new_index) {
+  std::vector<TableHandle> tables;
+  bool has_unlocked_table = false;
+  for (const Entry& entry : entries_) {
+    if (entry.table == nullptr) continue;
+    tables.push_back(entry.table);
+    has_unlocked_table |= !is_locked_against_writes(entry.tablets.relation_id);
+  }
+  if (tables.empty()) return release_reserved_keys();
+  if (reserve_table_keys(tables, has_unlocked_table)) return;
+  for (Entry& entry : std::span(entries_).subspan(first_new_index)) entry.table = nullptr;
+}
+
+}  // namespace nyala

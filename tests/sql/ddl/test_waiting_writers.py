@@ -1,0 +1,172 @@
+"""A migration that locks a table commits beside its writers, which wait as in PostgreSQL."""
+
+import threading
+from contextlib import contextmanager
+from itertools import count
+
+import pytest
+from cluster_control import wait_until
+from sql.statements import execute_statements, try_statement
+
+PAUSE = "SELECT pg_sleep(0.2)"
+# A reservation lapses if its gateway gets no CPU time for 0.7 s, and the commit then gives 40001.
+MAX_ATTEMPT_COUNT = 3
+
+
+@pytest.fixture
+def owner(gateway_pair):
+    gateway_pair.owner.execute("""
+        CREATE TABLE t (id int PRIMARY KEY, value int) WITH (tablets = 2);
+        CREATE TABLE other (LIKE t INCLUDING ALL) WITH (tablets = 1);
+        CREATE VIEW v AS TABLE t;
+        CREATE TABLE p (id int PRIMARY KEY, value int) PARTITION BY RANGE (id) WITH (tablets = 1);
+        CREATE TABLE low PARTITION OF p FOR VALUES FROM (MINVALUE) TO (0);
+        CREATE TABLE high PARTITION OF p FOR VALUES FROM (0) TO (MAXVALUE)
+    """)
+    return gateway_pair.owner
+
+
+@contextmanager
+def run_writer(gateway_pair, write_row):
+    """Yields the outcomes of write_row, which gets ascending IDs from 1."""
+    outcomes = []
+    is_done = threading.Event()
+
+    def write_rows():
+        for row_id in count(1):
+            outcomes.append(write_row(row_id))
+            if is_done.is_set():
+                return
+
+    writes = gateway_pair.start_call(write_rows)
+    try:
+        wait_until(lambda: outcomes or writes.done())
+        yield outcomes
+    finally:
+        is_done.set()
+        writes.result()
+
+
+def commit_migration(session, statements):
+    """Returns the outcome of the last attempt's COMMIT."""
+    for _ in range(MAX_ATTEMPT_COUNT):
+        session.execute(f"BEGIN; {statements}")
+        outcome = try_statement(session, "COMMIT")
+        if outcome != "40001":
+            break
+    return outcome
+
+
+@pytest.mark.parametrize(
+    ("written_name", "statements"),
+    [
+        ("t", "TRUNCATE t"),
+        ("p", "TRUNCATE high"),
+        ("p", f"TRUNCATE low; {PAUSE}; TRUNCATE high"),
+        ("t", f"DROP TABLE t CASCADE; {PAUSE}; CREATE TABLE t (LIKE other INCLUDING ALL)"),
+        ("t", f"ALTER TABLE t RENAME TO old; {PAUSE}; ALTER TABLE other RENAME TO t"),
+        ("t", "ALTER TABLE t RENAME TO old; CREATE VIEW t AS TABLE old"),
+        ("v", "CREATE OR REPLACE VIEW v AS TABLE other"),
+        ("v", f"DROP VIEW v; {PAUSE}; CREATE VIEW v AS TABLE other"),
+        ("t", "ALTER TABLE t ADD IF NOT EXISTS value int; INSERT INTO other TABLE t"),
+        ("t", "ALTER TABLE t ALTER value SET DEFAULT 1; UPDATE t SET value = id; TABLE t"),
+        (
+            "t",
+            "ALTER TABLE t ADD IF NOT EXISTS value int;"
+            f"CREATE TEMPORARY TABLE saved ON COMMIT DROP AS TABLE t; {PAUSE};"
+            "TRUNCATE t; INSERT INTO t TABLE saved",
+        ),
+    ],
+)
+def test_migration_commits_beside_writer(gateway_pair, owner, written_name, statements):
+    writer = gateway_pair.open_session(1)
+
+    def insert_row(row_id):
+        return try_statement(writer, f"INSERT INTO {written_name} VALUES ({row_id}, 0)")
+
+    with run_writer(gateway_pair, insert_row) as outcomes:
+        assert commit_migration(owner, f"{statements}; {PAUSE}") == "COMMIT"
+    assert set(outcomes) <= {"INSERT 0 1", "40001"}
+
+
+@pytest.mark.parametrize("statement", ["TRUNCATE p", "TRUNCATE high"])
+def test_native_writes_succeed_beside_truncations(gateway_pair, owner, statement):
+    table = gateway_pair.open_table("p")
+    with run_writer(gateway_pair, lambda row_id: table.insert({"id": [row_id]})):
+        # The commits fall on both sides of the timeout of a write's first attempt.
+        for duration_ms in range(200, 300, 10):
+            statements = f"{statement}; SELECT pg_sleep({duration_ms / 1000})"
+            assert commit_migration(owner, statements) == "COMMIT"
+
+
+@contextmanager
+def hold_truncation(gateway_pair):
+    """Keeps a transaction that has truncated t from being idle, and commits it at the end."""
+    gateway_pair.owner.execute("BEGIN; TRUNCATE t")
+    with run_writer(gateway_pair, lambda _: gateway_pair.owner.execute(PAUSE)):
+        yield
+    assert try_statement(gateway_pair.owner, "COMMIT") in ["COMMIT", "40001"]
+
+
+WRITES = [
+    "INSERT INTO t VALUES (1, 1)",
+    "INSERT INTO t VALUES (1, 1); INSERT INTO other VALUES (1, 1)",
+]
+
+
+@pytest.mark.parametrize("statement", WRITES)
+def test_write_waits_longer_than_the_commit_timeout(gateway_pair, owner, statement):
+    writer = gateway_pair.open_session(1)
+    execute_statements(writer, "TABLE t", "SET nyala.commit_timeout = '3s'")
+    with hold_truncation(gateway_pair):
+        write = gateway_pair.start_statement(writer, statement)
+        gateway_pair.open_session(0).execute("SELECT pg_sleep(5)")
+    assert write.result() == "INSERT 0 1"
+    assert try_statement(owner, "TABLE t") == [(1, 1)]
+
+
+@pytest.mark.parametrize("statement", WRITES)
+@pytest.mark.parametrize(
+    ("setting", "sqlstate"), [("lock_timeout", "55P03"), ("statement_timeout", "57014")]
+)
+def test_write_that_stops_waiting_has_no_effect(gateway_pair, owner, statement, setting, sqlstate):
+    writer = gateway_pair.open_session(1)
+    execute_statements(writer, "TABLE t", f"SET {setting} = '1s'")
+    with hold_truncation(gateway_pair):
+        outcome = try_statement(writer, statement)
+    # The write passes a reservation that has lapsed.
+    expected_rows = {sqlstate: [], "INSERT 0 1": [(1, 1)]}[outcome]
+    assert try_statement(owner, "TABLE t") == expected_rows
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        "ALTER TABLE t ADD note text DEFAULT 'none'",
+        "CREATE OR REPLACE VIEW v AS SELECT * FROM t WHERE id > 0",
+        "DROP VIEW v; CREATE VIEW v AS TABLE t",
+        "DROP VIEW v; CREATE TABLE unrelated (id int)",
+        "TRUNCATE low",
+        "DROP TABLE low",
+    ],
+)
+def test_writers_do_not_wait_for_unrelated_locks(gateway_pair, owner, statements):
+    writer = gateway_pair.open_session(1)
+    writer.execute("SET lock_timeout = '2s'")
+    owner.execute(f"BEGIN; {statements}")
+    with run_writer(gateway_pair, lambda _: owner.execute(PAUSE)):
+        outcomes = [try_statement(writer, f"INSERT INTO {name} VALUES (1, 1)") for name in "tp"]
+    assert outcomes == ["INSERT 0 1"] * 2
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
+def test_switched_view_does_not_deadlock_with_a_local_writer(gateway_pair, owner):
+    owner.execute("BEGIN; CREATE OR REPLACE VIEW v AS TABLE other")
+    write = gateway_pair.start_statement(
+        gateway_pair.open_session(0), "INSERT INTO t VALUES (1, 1)"
+    )
+    owner.execute("TRUNCATE t")
+    outcome = try_statement(owner, "COMMIT")
+    assert write.result() == "INSERT 0 1"
+    assert outcome in ["COMMIT", "40001"]
+    assert try_statement(owner, "TABLE t") == [(1, 1)]
