@@ -365,9 +365,15 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
     TabletProgress& progress = progress_[position];
     if (progress.is_served || progress.call_id != call_id) continue;
     RemoteTablet& tablet = *tablets_.tablets[position];
-    if (is_unresponsive &&
+    const bool is_call_overdue =
         now - progress.first_failure_time.value_or(call.start_time) >= options_.retry_timeout &&
-        context_.servers.get_idle_duration(server) * 2 >= options_.retry_timeout) {
+        context_.servers.get_idle_duration(server) * 2 >= options_.retry_timeout;
+    // Silent replicas take the tablet from each other in turn, so its latest call never fails.
+    const auto is_silent = [&](const RemoteServer* replica) {
+      return now - std::max(replica->last_response_time, start_time_) >= options_.retry_timeout;
+    };
+    if (is_unresponsive && (is_call_overdue || (is_silent(&server) &&
+                                                std::ranges::all_of(tablet.replicas, is_silent)))) {
       return make_error(ErrorCode::kTimedOut,
                         "tablet {} is unavailable: server {} does not respond", tablet.id,
                         server.address);

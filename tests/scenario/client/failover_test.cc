@@ -204,6 +204,21 @@ TEST_F(FailoverTest, a_tablet_is_not_reissued_to_a_replica_that_is_still_reading
   EXPECT_EQ(client_->get_statistics().hedged_tablet_count, 2);
 }
 
+TEST_F(FailoverTest, a_read_times_out_if_all_replicas_are_silent) {
+  const Snapshot snapshot{increment_rows(0, 1)};
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  for (const ScanPlan& plan : {make_point_plan(), make_plan()}) {
+    std::optional<Result<ScanResult>> result;
+    client_->collect_rows(table_, plan, {snapshot},
+                          [&](Result<ScanResult> value) { result = std::move(value); });
+    get_simulation().run_for(client_options_.default_timeout - 1s);
+    ASSERT_FALSE(result);
+    get_simulation().run_for(15s);
+    ASSERT_TRUE(result);
+    EXPECT_EQ(get_error_code(*result), ErrorCode::kTimedOut);
+  }
+}
+
 TEST_F(FailoverTest, few_reads_are_hedged_when_every_server_is_slow) {
   constexpr size_t kReadCount = 200;
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(400ms);
