@@ -1,5 +1,7 @@
 #include "gateway/catalog/partition_views.h"
 
+#include <utility>
+
 #include "gateway/catalog/range_column.h"
 #include "gateway/catalog/user_types.h"
 #include "gateway/postgres/error_bridge.h"
@@ -10,6 +12,7 @@ extern "C" {
 #include <catalog/pg_inherits.h>
 #include <nodes/pathnodes.h>
 #include <rewrite/rewriteHandler.h>
+#include <storage/lmgr.h>
 #include <utils/inval.h>
 }
 
@@ -65,6 +68,23 @@ List* list_partitions(Oid table_id) {
   }
   list_sort(view_ids, list_oid_cmp);
   return view_ids;
+}
+
+void lock_relations_together(const List* relation_ids) {
+  if (relation_ids == NIL) return;
+  for (Oid awaited_id = linitial_oid(relation_ids); OidIsValid(awaited_id);) {
+    LockRelationOid(awaited_id, AccessExclusiveLock);
+    List* locked_ids = lappend_oid(NIL, std::exchange(awaited_id, InvalidOid));
+    foreach_oid(id, relation_ids) {
+      if (!ConditionalLockRelationOid(id, AccessExclusiveLock)) {
+        awaited_id = id;
+        break;
+      }
+      locked_ids = lappend_oid(locked_ids, id);
+    }
+    if (!OidIsValid(awaited_id)) return;
+    foreach_oid(id, locked_ids) UnlockRelationOid(id, AccessExclusiveLock);
+  }
 }
 
 List* list_partition_checks(Relation partition) {

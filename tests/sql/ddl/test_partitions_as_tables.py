@@ -1,8 +1,10 @@
 """A partition is a view in the catalog, but statements and tools must treat it as a table."""
 
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from cluster_control import wait_until
 from sql.client_programs import run_program
 from sql.statements import execute_statements, try_statement
 from sql.write_comparison import fetch_value
@@ -257,6 +259,47 @@ def test_restore_of_a_partition_alone_fails(cluster, session, schema_name, tmp_p
     session.execute("DROP VIEW late")
     run_program(*command, "--table=late")
     assert try_statement(session, "SELECT count(*) FROM late") == [(2,)]
+
+
+@pytest.mark.parametrize(
+    "statement",
+    ["DROP TABLE late", "DROP TABLE early, late", "ALTER TABLE late RENAME TO retired"],
+)
+def test_change_of_a_partition_waits_for_a_user_of_its_table(gateway_pair, statement):
+    gateway_pair.owner.execute(f"{EVENTS_SQL}; GRANT SELECT ON events, late TO {gateway_pair.name}")
+    reader = gateway_pair.open_role_session(0)
+    reader.execute("BEGIN; TABLE events")
+    waiter_query = f"SELECT {reader.info.backend_pid} = ANY (pg_blocking_pids(%s))"
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(gateway_pair.owner.execute, statement)
+        try:
+            owner_pid = gateway_pair.owner.info.backend_pid
+            wait_until(lambda: reader.execute(waiter_query, [owner_pid]).fetchone()[0])
+            assert try_statement(reader, "SELECT count(*) FROM late") == [(2,)]
+        finally:
+            reader.execute("COMMIT")
+        future.result()
+
+
+def test_dropped_column_cascades_to_the_views_of_a_partition(gateway_pair):
+    owner = gateway_pair.owner
+    owner.execute("""
+        CREATE TABLE t (day int PRIMARY KEY, note text, size int) PARTITION BY RANGE (day);
+        CREATE TABLE part PARTITION OF t FOR VALUES FROM (0) TO (9);
+        CREATE VIEW notes AS SELECT note, size FROM part;
+        CREATE VIEW days AS SELECT day FROM part""")
+    owner.execute("CREATE MATERIALIZED VIEW saved AS SELECT note FROM part")
+    assert try_statement(owner, "ALTER TABLE t DROP note") == "2BP01"
+    owner.execute("ALTER TABLE t DROP note CASCADE")
+    owner.execute(
+        f"INSERT INTO part VALUES (1, 5); GRANT SELECT ON part, days TO {gateway_pair.name}"
+    )
+    for session in owner, gateway_pair.open_role_session(1):
+        results = [
+            try_statement(session, f"TABLE {name}") for name in ("part", "days", "notes", "saved")
+        ]
+        assert results == [[(1, 5)], [(1,)], "42P01", "42P01"]
+    owner.execute("CREATE TABLE saved (id int)")
 
 
 def test_catalogs_show_the_defaults_of_the_table(cluster, session, schema_name):

@@ -115,6 +115,18 @@ int count_unchanged_columns(Oid view_id, int column_count, List* commands) {
   return column_count;
 }
 
+/// Drops the objects that use a column of a partition which `commands` drop with CASCADE. Requires
+/// PostgreSQL mode.
+void drop_column_dependents(Oid view_id, List* commands) {
+  foreach_node(AlterTableCmd, command, commands) {
+    if (command->subtype != AT_DropColumn || command->behavior != DROP_CASCADE) continue;
+    const ObjectAddress column = {RelationRelationId, view_id, get_attnum(view_id, command->name)};
+    if (column.objectSubId <= 0) continue;
+    performDeletion(&column, DROP_CASCADE, PERFORM_DELETION_SKIP_ORIGINAL);
+    CommandCounterIncrement();
+  }
+}
+
 /// Removes the columns of a view after the first `kept_count`, which CREATE OR REPLACE VIEW cannot.
 /// The caller must replace the view's query. Requires PostgreSQL mode.
 void remove_view_columns(Oid view_id, int column_count, int kept_count) {
@@ -149,6 +161,7 @@ void update_partition_columns(Oid view_id, Oid table_id, List* commands) {
   const int column_count =
       RelationGetNumberOfAttributes(OpenRelation(view_id, NoLock).get_relation());
   RangeVar* name = pg_call([&] {
+    drop_column_dependents(view_id, commands);
     remove_view_columns(view_id, column_count,
                         count_unchanged_columns(view_id, column_count, commands));
     return make_qualified_name(get_rel_namespace(view_id), get_rel_name(view_id));
@@ -160,8 +173,7 @@ bool is_partition_name(const RangeVar* name) {
   return OidIsValid(find_named_partition_parent(name));
 }
 
-/// Locks them before their parent, as a query of a partition does. Returns NIL if the role does not
-/// own the table, so that the statement fails.
+/// Also locks their parent. Returns NIL if the role does not own it, so that the statement fails.
 List* lock_partitions(const RangeVar* table_name) {
   return pg_call([&] {
     const Oid table_id = RangeVarGetRelid(table_name, NoLock, true);
@@ -170,7 +182,7 @@ List* lock_partitions(const RangeVar* table_name) {
       return NIL;
     }
     List* view_ids = list_partitions(table_id);
-    foreach_oid(view_id, view_ids) LockRelationOid(view_id, AccessExclusiveLock);
+    if (view_ids != NIL) lock_relations_together(lappend_oid(list_copy(view_ids), table_id));
     return view_ids;
   });
 }
@@ -221,6 +233,9 @@ void rename_column(const RenameStmt* statement, const RunStatement& run_statemen
 /// The lock of a partition must exclude the writers of its rows, which lock only its table.
 void run_with_parent_lock(const RangeVar* name, const RunStatement& run_statement) {
   const Oid table_id = find_named_partition_parent(name);
+  if (OidIsValid(table_id))
+    pg_call(
+        [&] { lock_owned_partitions(lappend_oid(NIL, RangeVarGetRelid(name, NoLock, false))); });
   // This checks the privileges.
   run_statement();
   if (OidIsValid(table_id)) pg_call([&] { LockRelationOid(table_id, AccessExclusiveLock); });
@@ -248,6 +263,16 @@ bool drops_parent(Node* statement, Oid table_id) {
 Oid find_named_partition_parent(const RangeVar* name) {
   if (name == nullptr) return InvalidOid;
   return pg_call([&] { return find_partition_parent(RangeVarGetRelid(name, NoLock, true)); });
+}
+
+void lock_owned_partitions(const List* view_ids) {
+  List* relation_ids = NIL;
+  foreach_oid(view_id, view_ids) {
+    if (!object_ownercheck(RelationRelationId, view_id, GetUserId())) continue;
+    relation_ids = list_append_unique_oid(relation_ids, find_partition_parent(view_id));
+    relation_ids = lappend_oid(relation_ids, view_id);
+  }
+  lock_relations_together(relation_ids);
 }
 
 std::string get_name_sql(const RangeVar* name) {

@@ -18,6 +18,8 @@ KeyRange read_partition_range(Oid partition_id, const ColumnSchema& range_column
 
 /// Returns InvalidOid unless `name` is that of a partition. It may be null.
 Oid find_named_partition_parent(const RangeVar* name);
+/// Locks those partitions that the role owns, and their tables. Requires PostgreSQL mode.
+void lock_owned_partitions(const List* view_ids);
 /// Returns `name` with quotes where it needs them.
 std::string get_name_sql(const RangeVar* name);
 [[noreturn]] void reject_partition_change(const RangeVar* name);

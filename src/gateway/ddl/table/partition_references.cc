@@ -56,6 +56,12 @@ void check_changed_relation(Node* statement) {
       return reject_partition(castNode(IndexStmt, statement)->relation);
     case T_CreatePolicyStmt:
       return reject_partition(castNode(CreatePolicyStmt, statement)->table);
+    case T_DropStmt: {
+      const DropStmt* drop = castNode(DropStmt, statement);
+      foreach_node(List, name, drop->removeType == OBJECT_TABLE ? drop->objects : NIL)
+          wait_for_parent_users(pg_call([&] { return makeRangeVarFromNameList(name); }));
+      return;
+    }
     case T_AlterObjectSchemaStmt:
       return wait_for_parent_users(castNode(AlterObjectSchemaStmt, statement)->relation);
     case T_RenameStmt: {

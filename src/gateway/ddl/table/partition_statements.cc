@@ -214,6 +214,7 @@ void remove_partitions(Node* statement) {
       ids = list_append_unique_oid(ids, id);
       names = foreach_delete_current(names, name);
     }
+    if (IsA(statement, DropStmt)) lock_owned_partitions(ids);
     return ids;
   });
   foreach_oid(view_id, view_ids) {
