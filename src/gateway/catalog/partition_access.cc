@@ -175,10 +175,11 @@ bool resolve_node(Node* node, void* context) {
   AccessContext& access = *static_cast<AccessContext*>(context);
   Query* query = castNode(Query, node);
   List* functions = NIL;
+  bool reads_defaults = false;
   foreach_node(RangeTblEntry, entry, query->rtable) {
     if (entry->relkind == RELKIND_VIEW) resolve_view(query, entry, access);
     if (entry->relkind == RELKIND_RELATION) check_only_clause(query, entry, *access.call);
-    if (entry->relid == AttrDefaultRelationId) resolve_default_expressions(query);
+    reads_defaults |= entry->relid == AttrDefaultRelationId;
     if (entry->rtekind == RTE_FUNCTION) functions = lappend(functions, entry);
   }
   if (query->hasSubLinks || query->cteList != NIL) {
@@ -190,6 +191,8 @@ bool resolve_node(Node* node, void* context) {
         resolve_node(reinterpret_cast<Node*>(entry->subquery), context);
   }
   foreach_node(RangeTblEntry, entry, functions) resolve_function(query, entry, access);
+  // Last, because it adds a subquery of that catalog.
+  if (reads_defaults) resolve_default_expressions(query);
   return false;
 }
 

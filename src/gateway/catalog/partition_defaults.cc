@@ -2,55 +2,92 @@
 
 #include <array>
 
-#include "gateway/catalog/internal_objects.h"
-#include "gateway/catalog/partition_views.h"
-
 extern "C" {
-#include <access/relation.h>
 #include <catalog/pg_attrdef.h>
+#include <catalog/pg_authid_d.h>
+#include <parser/analyze.h>
+#include <parser/parse_param.h>
+#include <parser/parser.h>
 #include <parser/parsetree.h>
+#include <rewrite/rewriteManip.h>
 #include <utils/fmgroids.h>
 }
 
 namespace nyala {
 namespace {
 
-/// Requires the range table of the query that has `node`.
-Node* replace_calls(Node* node, void* range_table) {
+/// The parameters are those of pg_get_expr, and the number of the column. It calls no function of
+/// the schema nyala, because the role may lack that privilege.
+constexpr char kDefaultSql[] = R"sql(
+  SELECT CASE WHEN pg_catalog.starts_with($1::pg_catalog.text, '{SETTODEFAULT ') THEN (
+      SELECT pg_catalog.pg_get_expr(adbin, adrelid, $3)
+      FROM pg_catalog.pg_inherits, pg_catalog.pg_attribute own, pg_catalog.pg_attribute parent,
+        pg_catalog.pg_attrdef
+      WHERE inhrelid OPERATOR(pg_catalog.=) $2 AND own.attrelid OPERATOR(pg_catalog.=) $2
+        AND own.attnum OPERATOR(pg_catalog.=) $4
+        AND parent.attrelid OPERATOR(pg_catalog.=) inhparent
+        AND parent.attname OPERATOR(pg_catalog.=) own.attname
+        AND parent.attgenerated OPERATOR(pg_catalog.=) ''
+        AND adrelid OPERATOR(pg_catalog.=) inhparent AND adnum OPERATOR(pg_catalog.=) parent.attnum)
+    ELSE pg_catalog.pg_get_expr($1, $2, $3) END)sql";
+
+struct Substitution {
+  const List* arguments = NIL;
+  int query_depth = 0;
+};
+
+Node* substitute_arguments(Node* node, void* context) {
+  if (node == nullptr) return nullptr;
+  const Substitution& substitution = *static_cast<Substitution*>(context);
+  if (IsA(node, Param)) {
+    auto* argument = static_cast<Node*>(
+        copyObjectImpl(list_nth(substitution.arguments, castNode(Param, node)->paramid - 1)));
+    IncrementVarSublevelsUp(argument, substitution.query_depth, 0);
+    return argument;
+  }
+  if (!IsA(node, Query)) return expression_tree_mutator(node, substitute_arguments, context);
+  Substitution nested{substitution.arguments, substitution.query_depth + 1};
+  Query* query = query_tree_mutator(castNode(Query, node), substitute_arguments, &nested, 0);
+  foreach_node(RTEPermissionInfo, permission, query->rteperminfos) permission->checkAsUser =
+      BOOTSTRAP_SUPERUSERID;
+  return reinterpret_cast<Node*>(query);
+}
+
+Node* make_default_expression(const List* arguments) {
+  constexpr std::array<Oid, 4> kTypes = {PG_NODE_TREEOID, OIDOID, BOOLOID, INT2OID};
+  RawStmt* statement = linitial_node(RawStmt, raw_parser(kDefaultSql, RAW_PARSE_DEFAULT));
+  ParseState* parser = make_parsestate(nullptr);
+  setup_parse_fixed_parameters(parser, kTypes.data(), kTypes.size());
+  const Query* query = transformTopLevelStmt(parser, statement);
+  free_parsestate(parser);
+  Substitution substitution{arguments};
+  return substitute_arguments(
+      reinterpret_cast<Node*>(linitial_node(TargetEntry, query->targetList)->expr), &substitution);
+}
+
+/// `context` is the query that has `node`.
+Node* replace_calls(Node* node, void* context) {
   if (node == nullptr || IsA(node, Query)) return node;
   const FuncExpr* call = IsA(node, FuncExpr) ? castNode(FuncExpr, node) : nullptr;
   if (call == nullptr ||
       (call->funcid != F_PG_GET_EXPR_PG_NODE_TREE_OID &&
        call->funcid != F_PG_GET_EXPR_PG_NODE_TREE_OID_BOOL) ||
       !IsA(linitial(call->args), Var)) {
-    return expression_tree_mutator(node, replace_calls, range_table);
+    return expression_tree_mutator(node, replace_calls, context);
   }
+  Query* query = static_cast<Query*>(context);
   const Var* expression = linitial_node(Var, call->args);
   if (expression->varlevelsup != 0 ||
-      rt_fetch(expression->varno, static_cast<List*>(range_table))->relid !=
-          AttrDefaultRelationId) {
+      rt_fetch(expression->varno, query->rtable)->relid != AttrDefaultRelationId ||
+      contain_aggs_of_level(node, 0) || contain_windowfuncs(node) || expression_returns_set(node)) {
     return node;
   }
   Var* column = makeVar(expression->varno, Anum_pg_attrdef_adnum, INT2OID, -1, InvalidOid, 0);
   column->varnullingrels = bms_copy(expression->varnullingrels);
   List* arguments = list_copy(call->args);
   if (list_length(arguments) == 2) arguments = lappend(arguments, makeBoolConst(false, false));
-  constexpr std::array<Oid, 4> kArgumentTypes = {PG_NODE_TREEOID, OIDOID, BOOLOID, INT2OID};
-  return reinterpret_cast<Node*>(makeFuncExpr(
-      find_internal_function("format_default", kArgumentTypes), TEXTOID, lappend(arguments, column),
-      call->funccollid, call->inputcollid, COERCE_EXPLICIT_CALL));
-}
-
-/// Returns nullptr if the table's column has no default, or is generated.
-const char* find_table_default(Oid table_id, const char* column_name) {
-  const Relation table = try_relation_open(table_id, AccessShareLock);
-  if (table == nullptr) return nullptr;
-  const AttrNumber attribute = get_attnum(table_id, column_name);
-  const Node* expression = attribute > 0 && get_attgenerated(table_id, attribute) == '\0'
-                               ? TupleDescGetDefault(RelationGetDescr(table), attribute)
-                               : nullptr;
-  relation_close(table, AccessShareLock);
-  return expression != nullptr ? nodeToString(expression) : nullptr;
+  query->hasSubLinks = true;
+  return make_default_expression(lappend(arguments, column));
 }
 
 }  // namespace
@@ -60,30 +97,7 @@ void resolve_default_expressions(Query* query) {
   if (query->commandType != CMD_SELECT || query->groupClause != NIL || query->groupingSets != NIL)
     return;
   query->targetList =
-      castNode(List, replace_calls(reinterpret_cast<Node*>(query->targetList), query->rtable));
+      castNode(List, replace_calls(reinterpret_cast<Node*>(query->targetList), query));
 }
 
 }  // namespace nyala
-
-extern "C" {
-
-/// The arguments are those of pg_get_expr, and the number of the column.
-PG_FUNCTION_INFO_V1(nyala_format_default);
-Datum nyala_format_default(PG_FUNCTION_ARGS) {
-  const Oid relation_id = PG_GETARG_OID(1);
-  if (const Oid table_id = nyala::find_partition_parent(relation_id); OidIsValid(table_id)) {
-    const char* column_name = get_attname(relation_id, PG_GETARG_INT16(3), true);
-    const char* expression =
-        column_name != nullptr ? nyala::find_table_default(table_id, column_name) : nullptr;
-    if (expression == nullptr) PG_RETURN_NULL();
-    fcinfo->args[0].value = CStringGetTextDatum(expression);
-    fcinfo->args[1].value = ObjectIdGetDatum(table_id);
-    const Datum text = pg_get_expr_ext(fcinfo);
-    // The executor keeps the constant arguments for its next call.
-    fcinfo->args[1].value = ObjectIdGetDatum(relation_id);
-    return text;
-  }
-  return pg_get_expr_ext(fcinfo);
-}
-
-}  // extern "C"

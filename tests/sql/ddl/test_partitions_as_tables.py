@@ -319,6 +319,19 @@ def test_catalogs_show_the_defaults_of_the_table(cluster, session, schema_name):
     assert "DEFAULT" not in description
 
 
+def test_defaults_need_no_privilege_for_internal_functions(create_cluster):
+    session = create_cluster(masters=1, tservers=1, memory_limit="256MiB").open_connection()
+    session.execute(f"""{EVENTS_SQL}; CREATE ROLE reader; GRANT SELECT ON late TO reader;
+        REVOKE EXECUTE ON ALL FUNCTIONS IN SCHEMA nyala FROM PUBLIC""")
+    session.execute("SET ROLE reader")
+    query = """SELECT column_default FROM information_schema.columns
+        WHERE table_name = 'late' AND column_name = 'note'"""
+    assert fetch_value(session, query) == "'none'::text"
+    query = """SELECT min(pg_get_expr(adbin, adrelid)) FROM pg_attrdef
+        WHERE adrelid = 'late'::regclass AND adnum = 3"""
+    assert fetch_value(session, query) == "'none'::text"
+
+
 def test_a_policy_reads_a_partition_of_its_own_table(gateway_pair):
     gateway_pair.owner.execute(f"""
         {EVENTS_SQL}; GRANT SELECT ON events, early, late TO {gateway_pair.name};

@@ -6,7 +6,8 @@
 
 **Cause.** That is the stored default, which makes the rewriter use the table's.
 
-**Fix.** The planner replaces `pg_get_expr(adbin, ...)` in the outputs of a query by a function that formats the table's default for a partition. Copying the defaults to each
+**Fix.** The planner replaces `pg_get_expr(adbin, ...)` in the outputs of a query by an expression that looks up the table's default for a partition. A first version called a function
+of the schema `nyala`, so `\d` failed after `REVOKE EXECUTE ON ALL FUNCTIONS` there. Copying the defaults to each
 partition would need an update after every change of one, and their dependencies would block dropping a serial column.
 
 **Cost.** `atthasdef` is still true, and a condition or a grouped query on `pg_attrdef` still sees the keyword.

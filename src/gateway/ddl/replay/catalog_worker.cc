@@ -70,8 +70,6 @@ CREATE FUNCTION nyala.list_range_partitions(regclass) RETURNS TABLE (lower text,
   STRICT LANGUAGE c AS {0}, 'nyala_list_range_partitions';
 CREATE FUNCTION nyala.add_range_options(oid, text[]) RETURNS text[]
   STABLE LANGUAGE c AS {0}, 'nyala_add_range_options';
-CREATE FUNCTION nyala.format_default(pg_node_tree, oid, boolean, smallint) RETURNS text
-  STABLE STRICT PARALLEL SAFE LANGUAGE c AS {0}, 'nyala_format_default';
 CREATE FUNCTION nyala.read_changes(anyelement, since bigint, until bigint, columns text[] = NULL)
   RETURNS TABLE (change text, data anyelement) STABLE LANGUAGE c AS {0}, 'nyala_read_changes';
 CREATE FUNCTION nyala.create_consumer(regclass, name text, retention interval = '1 day')
