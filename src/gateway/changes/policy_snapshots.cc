@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/history/change_log.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/changes/policy_tables.h"
 #include "gateway/postgres/error_bridge.h"
@@ -54,9 +55,10 @@ PolicySnapshots::PolicySnapshots(Relation relation, Timestamp since, Timestamp u
   const auto is_unchanged = [&](const TableHandle& table) {
     return compare_snapshots(table, since_, until_) == TableHistory::kUnchanged;
   };
-  if (!policy.has_dynamic_sql && !policy.uses_clock &&
-      std::ranges::all_of(policy.tables, is_unchanged))
-    since_ = until_;
+  // What DDL has changed for a body that is a string shows only when it runs for the rows.
+  const bool may_differ = policy.has_dynamic_sql || policy.uses_clock ||
+                          (policy.has_string_body && !get_changes_since(since_)->is_empty());
+  if (!may_differ && std::ranges::all_of(policy.tables, is_unchanged)) since_ = until_;
   for (const TableHandle& table : policy.tables) {
     leases_.push_back(get_backend_client().schedule_lease({table}, until_));
     if (since_ != until_) leases_.push_back(get_backend_client().schedule_lease({table}, since_));

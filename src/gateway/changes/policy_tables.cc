@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <array>
 #include <string>
+#include <utility>
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/replay/user_code.h"
@@ -16,6 +17,7 @@ extern "C" {
 #include <access/relation.h>
 #include <catalog/pg_language_d.h>
 #include <catalog/pg_proc.h>
+#include <mb/pg_wchar.h>
 #include <rewrite/rewriteHandler.h>
 #include <rewrite/rowsecurity.h>
 #include <utils/acl.h>
@@ -30,6 +32,7 @@ namespace {
 struct References {
   List* relation_ids = NIL;
   List* function_ids = NIL;
+  bool has_string_body = false;
   bool uses_clock = false;
 };
 
@@ -91,9 +94,15 @@ bool add_source_references(std::string_view source, References& references) {
       absl::StrSplit(text, absl::ByAnyChar(" \t\n\r\f\v\"'()[],;:.+-*/<>=~!@#%^&|`?"));
   // A quoted name may contain those delimiters.
   for (const std::string_view part : absl::StrSplit(source, '"')) words.emplace(part);
-  for (const std::string& word : words) {
-    if (word.size() < NAMEDATALEN) pg_call([&] { add_named_functions(word.c_str(), references); });
+  for (const std::string& word : std::exchange(words, {})) {
+    // PostgreSQL truncates a longer name.
+    const int length = pg_call(
+        [&] { return pg_mbcliplen(word.c_str(), static_cast<int>(word.size()), NAMEDATALEN - 1); });
+    words.insert(word.substr(0, length));
   }
+  for (const std::string& word : words)
+    pg_call([&] { add_named_functions(word.c_str(), references); });
+  references.has_string_body = true;
   for (const auto& relation : read_catalog_rows<FormData_pg_class>(RelationRelationId)) {
     if (relation.relpersistence == RELPERSISTENCE_TEMP || relation.relkind == RELKIND_INDEX ||
         !words.contains(NameStr(relation.relname))) {
@@ -103,7 +112,8 @@ bool add_source_references(std::string_view source, References& references) {
         pg_call([&] { return list_append_unique_oid(references.relation_ids, relation.oid); });
   }
   for (const char* word : kClockWords) references.uses_clock |= words.contains(word);
-  return words.contains("execute");
+  // An escape in a quoted name can denote any table.
+  return words.contains("execute") || text.contains("u&\"") || text.contains("\"\"");
 }
 
 /// Returns true if the function may run dynamic SQL.
@@ -119,9 +129,11 @@ bool add_function_references(Oid function_id, References& references) {
   if (fields.prolang == INTERNALlanguageId || fields.prolang == ClanguageId) return false;
   const char* source = pg_call([&] {
     bool is_null = false;
-    const Datum body = SysCacheGetAttr(PROCOID, tuple, Anum_pg_proc_prosqlbody, &is_null);
-    if (!is_null)
-      add_references(static_cast<Node*>(stringToNode(TextDatumGetCString(body))), &references);
+    for (const AttrNumber number : {Anum_pg_proc_prosqlbody, Anum_pg_proc_proargdefaults}) {
+      const Datum tree = SysCacheGetAttr(PROCOID, tuple, number, &is_null);
+      if (!is_null)
+        add_references(static_cast<Node*>(stringToNode(TextDatumGetCString(tree))), &references);
+    }
     return TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, tuple, Anum_pg_proc_prosrc));
   });
   return *source != '\0' && add_source_references(source, references);
@@ -151,6 +163,7 @@ PolicyTables follow_references(References references) {
       result.has_dynamic_sql |= add_function_references(function_id, references);
       continue;
     }
+    result.has_string_body = references.has_string_body;
     result.uses_clock = references.uses_clock;
     if (relation_index == list_length(references.relation_ids)) return result;
     const Oid relation_id = list_nth_oid(references.relation_ids, relation_index++);

@@ -16,6 +16,8 @@ struct PolicyTables {
   std::vector<Oid> relation_ids;
   /// A function may compute its statements, and so read any other table.
   bool has_dynamic_sql = false;
+  /// A function's body is a string, whose names are resolved only when it runs.
+  bool has_string_body = false;
   /// The result may depend on the time of the transaction.
   bool uses_clock = false;
 };

@@ -23,7 +23,6 @@ extern "C" {
 #include <funcapi.h>
 #include <utils/acl.h>
 #include <utils/array.h>
-#include <utils/plancache.h>
 #include <utils/rls.h>
 }
 
@@ -129,6 +128,9 @@ class ChangeWriter {
     // This checks the policies' functions and views even if no row has changed.
     if (policy_plan_ != nullptr)
       pg_call([&] { filter_visible_rows(policy_plan_, relation_, {}, nullptr); });
+    if (!needs_all_rows()) return;
+    get_mutable_statement_context().policy_read_timestamp = snapshots_->get_until();
+    later_policy_plan_ = pg_call([&] { return plan_row_security(relation); });
   }
 
   ScanPlan make_plan() const {
@@ -236,15 +238,16 @@ class ChangeWriter {
       rows[row_count++] = HeapTupleGetDatum(row);
       size_bytes += row->t_len;
     }
-    const auto filter_rows = [&](Timestamp timestamp) {
+    const auto filter_rows = [&](PlannedStmt* plan, Timestamp timestamp) {
       get_mutable_statement_context().policy_read_timestamp = timestamp;
       bool* flags = palloc0_array(bool, row_count);
-      filter_visible_rows(policy_plan_, relation_, {rows, row_count}, flags);
+      filter_visible_rows(plan, relation_, {rows, row_count}, flags);
       return flags;
     };
     const MemoryContext caller_memory = MemoryContextSwitchTo(group_memory_);
-    const bool* was_visible = filter_rows(snapshots_->get_since());
-    const bool* is_visible = needs_all_rows() ? filter_rows(snapshots_->get_until()) : was_visible;
+    const bool* was_visible = filter_rows(policy_plan_, snapshots_->get_since());
+    const bool* is_visible =
+        needs_all_rows() ? filter_rows(later_policy_plan_, snapshots_->get_until()) : was_visible;
     MemoryContextSwitchTo(caller_memory);
     for (size_t row = 0; row < row_count; ++row) {
       results[row].was_visible = was_visible[row];
@@ -273,6 +276,8 @@ class ChangeWriter {
   const ReturnSetInfo& result_;
   /// Null without row security. With it, the scanned columns begin with the key.
   PlannedStmt* const policy_plan_;
+  /// For the later snapshot, if needs_all_rows.
+  PlannedStmt* later_policy_plan_ = nullptr;
   TupleTableSlot* const slot_;
   const MemoryContext group_memory_ = create_memory_context();
   std::vector<ColumnId> scanned_columns_;
@@ -319,8 +324,6 @@ void read_changes(FunctionCallInfo fcinfo) {
     context->policy_snapshots = &snapshots.emplace(relation, since, until);
     context->policy_snapshot = earliest_snapshot;
     context->policy_read_timestamp = snapshots->get_since();
-    // No hook would see a function that the cached plan of another function has inlined.
-    pg_call([] { ResetPlanCache(); });
   }
 
   pg_call([&] { InitMaterializedSRF(fcinfo, 0); });

@@ -12,6 +12,7 @@ extern "C" {
 #include <tcop/tcopprot.h>
 #include <utils/array.h>
 #include <utils/fmgroids.h>
+#include <utils/plancache.h>
 #include <utils/rls.h>
 #include <utils/snapmgr.h>
 #include <utils/timestamp.h>
@@ -70,6 +71,24 @@ void set_transaction_time(TimestampTz time) {
   SetParallelStartTimestamps(time, GetCurrentStatementStartTimestamp());
 }
 
+/// A cached plan keeps the result of an IMMUTABLE function, which may have read a table, and no
+/// hook would see a function that it has inlined. So no plan passes into or out of `function`.
+void run_at_policy_snapshot(absl::FunctionRef<void()> function) {
+  const TimestampTz transaction_time = GetCurrentTransactionStartTimestamp();
+  set_transaction_time(get_policy_time());
+  ResetPlanCache();
+  PG_TRY();
+  {
+    function();
+  }
+  PG_FINALLY();
+  {
+    set_transaction_time(transaction_time);
+    ResetPlanCache();
+  }
+  PG_END_TRY();
+}
+
 struct VisibilityReceiver {
   DestReceiver base;
   bool* is_visible = nullptr;
@@ -107,7 +126,9 @@ PlannedStmt* plan_row_security(Relation relation) {
       make_column_targets(relation), 0, REPLACEVARS_REPORT_ERROR, 0, &query->hasSubLinks);
   query->hasSubLinks = checkExprHasSubLink(query->jointree->quals);
   use_transaction_time(query->jointree->quals, nullptr);
-  return pg_plan_query(query, kFilterSql, 0, nullptr);
+  PlannedStmt* plan = nullptr;
+  run_at_policy_snapshot([&] { plan = pg_plan_query(query, kFilterSql, 0, nullptr); });
+  return plan;
 }
 
 void filter_visible_rows(PlannedStmt* plan, Relation relation, std::span<Datum> rows,
@@ -122,20 +143,12 @@ void filter_visible_rows(PlannedStmt* plan, Relation relation, std::span<Datum> 
   receiver.base.receiveSlot = receive_ordinality;
   QueryDesc* query = CreateQueryDesc(plan, kFilterSql, GetActiveSnapshot(), InvalidSnapshot,
                                      &receiver.base, parameters, nullptr, 0);
-  const TimestampTz transaction_time = GetCurrentTransactionStartTimestamp();
-  set_transaction_time(get_policy_time());
-  PG_TRY();
-  {
+  run_at_policy_snapshot([&] {
     ExecutorStart(query, 0);
     ExecutorRun(query, ForwardScanDirection, 0);
     ExecutorFinish(query);
     ExecutorEnd(query);
-  }
-  PG_FINALLY();
-  {
-    set_transaction_time(transaction_time);
-  }
-  PG_END_TRY();
+  });
   FreeQueryDesc(query);
 }
 

@@ -9,7 +9,8 @@
 namespace nyala {
 
 /// Returns the plan for filter_visible_rows, or null if the current role sees every row of
-/// `relation`. Raises PostgreSQL's error if a policy applies while row_security is off.
+/// `relation`. Raises PostgreSQL's error if a policy applies while row_security is off. The plan
+/// is valid only for the current StatementContext::policy_read_timestamp.
 PlannedStmt* plan_row_security(Relation relation);
 
 /// Sets `is_visible[index]` if a SELECT could return `rows[index]`, a value of the relation's row

@@ -250,3 +250,16 @@ def test_dump_is_restored(cluster, session, schema_name, tmp_path, restore_flag)
     run_program("pg_dump", "-Fc", "-n", schema_name, "-f", tmp_path / "dump", cluster.get_dsn())
     run_program("pg_restore", "--clean", restore_flag, "-d", cluster.get_dsn(), tmp_path / "dump")
     assert fetch_rows(session, "TABLE ids ORDER BY id") == [(1,), (2,), (3,)]
+
+
+def test_only_is_rejected_for_a_table_with_partitions(session):
+    session.execute("""
+        CREATE TABLE visits (day int PRIMARY KEY) PARTITION BY RANGE (day);
+        CREATE MATERIALIZED VIEW earlier AS SELECT * FROM ONLY visits;
+        CREATE TABLE january PARTITION OF visits FOR VALUES FROM (1) TO (32)
+    """)
+    for statement in [
+        "CREATE MATERIALIZED VIEW later AS SELECT * FROM ONLY visits",
+        "REFRESH MATERIALIZED VIEW earlier",
+    ]:
+        assert try_statement(session, statement) == "0A000"

@@ -130,6 +130,7 @@ def test_a_replaced_dependency_of_a_policy_reveals_no_earlier_row(
 
 
 MEMBER_FUNCTION = "CREATE FUNCTION is_member(int) RETURNS bool STABLE"
+PRICE_FUNCTION = "CREATE FUNCTION list_prices() RETURNS int[]"
 MEMBERSHIP_POLICIES = {
     "subquery": ("", "price IN (SELECT price FROM u)"),
     "view": (
@@ -142,6 +143,28 @@ MEMBERSHIP_POLICIES = {
         " AS 'BEGIN RETURN $1 IN (SELECT price FROM U); END'",
         "is_member(price)",
     ),
+    "default argument": (
+        f"{PRICE_FUNCTION} STABLE RETURN ARRAY(SELECT price FROM u); CREATE FUNCTION"
+        " is_member(int, int[] = list_prices()) RETURNS bool STABLE RETURN $1 = ANY ($2)",
+        "is_member(price)",
+    ),
+    "immutable": (
+        f"{PRICE_FUNCTION} IMMUTABLE LANGUAGE sql AS 'SELECT ARRAY(SELECT price FROM u)'",
+        "price = ANY (list_prices())",
+    ),
+    "immutable in a cached plan": (
+        f"{PRICE_FUNCTION} IMMUTABLE LANGUAGE sql AS 'SELECT ARRAY(SELECT price FROM u)';"
+        f" {MEMBER_FUNCTION} LANGUAGE plpgsql AS 'BEGIN RETURN $1 = ANY (list_prices()); END'",
+        "is_member(price)",
+    ),
+    **{
+        kind: (
+            f"CREATE VIEW {name} AS TABLE u; GRANT SELECT ON {name} TO PUBLIC;"
+            f" {MEMBER_FUNCTION} LANGUAGE sql AS 'SELECT $1 IN (SELECT price FROM {name})'",
+            "is_member(price)",
+        )
+        for kind, name in [("long name", "v" * 70), ("quote", '"a""b"'), ("escape", r'U&"\0076"')]
+    },
     "dynamic SQL": (
         f"""{MEMBER_FUNCTION} LANGUAGE plpgsql AS $$ DECLARE prices int[]; BEGIN
             EXECUTE 'SELECT array_agg(price) FROM ' || chr(117) INTO prices;
@@ -175,6 +198,7 @@ def test_changes_turn_the_visible_rows_of_since_into_those_of_until(gateway_pair
                 UPDATE t SET price = (price + id) % 4, cost = {step} WHERE id % 5 = {step % 5};
                 DELETE FROM t WHERE id % 9 = {step}
             """)
+            session.execute("DISCARD PLANS")
             rows = set(session.execute("SELECT id, cost FROM t"))
             states.append((take_timestamp(session), rows))
         for (since, old_rows), (until, new_rows) in itertools.combinations(states, 2):
@@ -274,6 +298,33 @@ def test_an_uncommitted_member_reads_no_earlier_row(gateway_pair, policy):
                 session.execute(f"SET LOCAL nyala.snapshot_timestamp = {timestamp}")
                 assert try_statement(session, query) == expected
                 session.pgconn.exec_(b"ROLLBACK")
+
+
+def test_no_plan_keeps_the_membership_of_a_change_scan(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        create_membership_policy(run_ddl, "immutable in a cached plan")
+        run_ddl("UPDATE u SET price = 111")
+        session = gateway_pair.open_role_session(1)
+        timestamp = take_timestamp(gateway_pair.owner)
+        run_ddl("DELETE FROM u")
+        assert read_changes(session, 0, timestamp) == [("upsert", 1, 11)]
+        assert try_statement(session, "TABLE t") == []
+
+
+def test_a_renamed_value_that_a_function_compares_fails_the_scan(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"""
+            CREATE TYPE state AS ENUM ('open'); ALTER TABLE u ADD state state DEFAULT 'open';
+            {MEMBER_FUNCTION} LANGUAGE plpgsql
+                AS $$BEGIN RETURN 'open' IN (SELECT state::text FROM u); END$$;
+            {ENABLE_POLICIES} CREATE POLICY p ON t USING (is_member(price))
+        """)
+        session = gateway_pair.open_role_session(1)
+        since = take_timestamp(session)
+        run_ddl("COMMENT ON TABLE u IS 'unrelated'")
+        assert read_changes(session, since, take_timestamp(session)) == []
+        run_ddl("ALTER TYPE state RENAME VALUE 'open' TO 'closed'")
+        assert read_changes(session, since, take_timestamp(session)) == "72000"
 
 
 def test_a_reloaded_membership_table_reveals_no_earlier_change(gateway_pair):

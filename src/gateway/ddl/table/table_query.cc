@@ -91,6 +91,11 @@ bool has_matching_row(Oid relation_id, Expr* condition) {
 
 void run_analyzed_query(const Query* query, const UtilityCall& call, DestReceiver* destination) {
   Query* copy = castNode(Query, copyObjectImpl(query));
+  // A materialized view's rule names its owner, who is the current user. With ONLY, that would
+  // pass for a query of run_table_query, which may read all partitions.
+  foreach_node(RTEPermissionInfo, permission, copy->rteperminfos) {
+    if (!permission->inh) permission->checkAsUser = InvalidOid;
+  }
   AcquireRewriteLocks(copy, true, false);
   run_rewritten_query(linitial_node(Query, QueryRewrite(copy)), call, destination);
 }
