@@ -1,6 +1,7 @@
 #include "client/outdated_handles.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 
 #include "client/context.h"
@@ -12,6 +13,26 @@ std::string_view get_type_name(const Table& table, ColumnId id) {
   const auto& types = table.sql_rules.column_types;
   const auto type = std::ranges::find(types, id, &SqlRules::ColumnType::column);
   return type == types.end() ? std::string_view() : type->type_name;
+}
+
+/// True if a label of the enum type of one of `columns` denotes another value in `newest`.
+bool has_reused_label(const Table& earlier, const Table& newest,
+                      std::span<const ColumnId> columns) {
+  if (!newest.enum_rename_time || earlier.schema.version == newest.schema.version) return false;
+  const auto& newest_types = newest.sql_rules.column_types;
+  for (const SqlRules::ColumnType& type : earlier.sql_rules.column_types) {
+    const auto newest_type =
+        std::ranges::find(newest_types, type.column, &SqlRules::ColumnType::column);
+    if (newest_type == newest_types.end() || !std::ranges::contains(columns, type.column)) continue;
+    std::map<std::string_view, std::string_view> stored_texts;
+    for (const SqlRules::EnumValue& value : type.enum_values)
+      stored_texts[value.label] = value.stored_text;
+    for (const SqlRules::EnumValue& value : newest_type->enum_values) {
+      const auto former = stored_texts.find(value.label);
+      if (former != stored_texts.end() && former->second != value.stored_text) return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -74,8 +95,14 @@ Result<void> WrittenDefinition::check_table(const Table& newest) const {
   if (requested_ == nullptr) return {};
   RETURN_IF_ERROR(check_table_name(*requested_, newest, kMaxTimestamp));
   RETURN_IF_ERROR(check_column_names(*requested_, newest, columns_));
-  if (normalizing_table_ == nullptr || !has_changed_type(*normalizing_table_, newest, columns_))
-    return {};
+  if (normalizing_table_ == nullptr) return {};
+  if (has_reused_label(*normalizing_table_, newest, columns_)) {
+    return make_error(ErrorCode::kSchemaMismatch,
+                      "another value of an enum type of table \"{}\" has taken a label since the "
+                      "written values were converted",
+                      newest.name);
+  }
+  if (!has_changed_type(*normalizing_table_, newest, columns_)) return {};
   return make_error(ErrorCode::kSchemaMismatch,
                     "a written column of table \"{}\" has another type than its values were "
                     "converted to",

@@ -42,7 +42,8 @@ MessageDecoder::MessageDecoder(const DecoderTarget& target, const DecoderOptions
   for (size_t index = 0; index < schema.columns.size(); ++index) {
     const ColumnSchema& column = schema.columns[index];
     column_indexes_[column.name] = index;
-    if (schema.is_key_column(column.id)) key_indexes_.push_back(index);
+    if (std::ranges::contains(get_primary_key(get_table()->schema), column.id))
+      key_indexes_.push_back(index);
     const auto rule = std::ranges::find(rules, column.id, &SqlRules::ColumnType::column);
     sql_types_.emplace_back();
     if (rule != rules.end()) sql_types_.back() = parse_sql_type(rule->type_name);

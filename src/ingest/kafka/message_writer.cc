@@ -30,11 +30,6 @@ Result<void> check_sql_rules(const Table& table) {
                     allowed.error().message);
 }
 
-bool has_enum_column(const Table& table) {
-  return std::ranges::any_of(table.sql_rules.column_types,
-                             [](const auto& type) { return type.type_name.starts_with("enum"); });
-}
-
 /// Returns the constant default of the version column, or NULL.
 Result<Value> fetch_default_version(ChangeSink& sink, const Table& table) {
   const ColumnId id = table.schema.version_column;
@@ -82,7 +77,7 @@ Result<bool> MessageWriter::try_refresh_table() {
   // Otherwise the tablets accept a definition in which a name denotes another column or enum value,
   // or the decoder skips the values of a new column.
   if (!sink_.is_feature_enabled(Feature::kReusedNameChecks) ||
-      options_.decoder.ignores_unknown_columns || has_enum_column(*target_.table)) {
+      options_.decoder.ignores_unknown_columns) {
     RETURN_IF_ERROR(adopt_table(sink_.open_table(target_.table->name)));
     return true;
   }
@@ -115,13 +110,14 @@ Result<std::optional<Error>> MessageWriter::find_foreign_position(const KafkaPos
     if (!history) {
       ASSIGN_OR_RETURN(history, TableHistory::fetch_history(sink_));
     }
+    const bool is_same_cluster = stored.cluster_id == current.cluster_id;
+    if (is_same_cluster && history->is_successor(current.table_id, stored.table_id)) continue;
     // A restored position has the IDs of its backup.
-    const bool is_restored = stored.cluster_id != current.cluster_id ||
-                             stored.position_table_id != current.position_table_id;
-    if (is_restored ? history->has_same_origin(current.table_id, current.position_table_id)
-                    : history->is_successor(current.table_id, stored.table_id)) {
+    const bool is_restored =
+        !is_same_cluster || !std::ranges::contains(history->list_ids(current.position_table_id),
+                                                   stored.position_table_id);
+    if (is_restored && history->has_same_origin(current.table_id, current.position_table_id))
       continue;
-    }
     return Error{
         ErrorCode::kInvalidArgument,
         fmt::format(

@@ -43,83 +43,92 @@ Result<TableHistory> TableHistory::fetch_history(ChangeSink& sink) {
   ASSIGN_OR_RETURN(const std::vector<pb::DdlEntry> entries,
                    sink.retry_operation([&] { return read_table_changes(sink.get_client()); }));
   TableHistory history;
-  std::map<std::string, uint64_t> ids_by_name;
   for (size_t index = 0; index < entries.size(); ++index) {
-    for (const pb::DdlEntry::AppliedChange& applied : entries[index].changes()) {
-      const pb::TableChange& change = applied.change();
-      const uint64_t id = applied.table().table_id();
-      if (!change.has_create_table() && !change.has_rename_table() && !change.has_drop_table())
-        continue;
-      TableRecord& table = history.tables_.try_emplace(id, index).first->second;
-      // A restore's entry drops its staging table, and creates it again under its final name.
-      table.removal_index = change.has_drop_table() ? index : SIZE_MAX;
-      if (change.has_drop_table()) continue;
-      const std::string& name =
-          change.has_rename_table() ? change.rename_table() : applied.table().name();
-      // The name of a staging table has the backup's snapshot, and then the table's former ID.
-      if (change.create_table().is_staging() && table.backup_id.empty())
-        table.backup_id = name.substr(0, name.rfind('_'));
-      table.names.insert(name);
-      const uint64_t holder_id = std::exchange(ids_by_name[name], id);
-      if (holder_id != id) table.is_recreated = holder_id != 0 && change.has_create_table();
-      if (change.has_rename_table()) {
-        for (const uint64_t former_id : history.list_ids(id))
-          history.tables_.at(former_id).is_recreated = false;
-      }
-      if (holder_id == 0 || holder_id == id || table.is_rewrite ||
-          history.tables_.at(holder_id).removal_index < table.creation_index) {
-        continue;
-      }
-      table.predecessor_id = holder_id;
-      table.is_rewrite = change.create_table().is_rewrite();
-    }
+    for (const pb::DdlEntry::AppliedChange& applied : entries[index].changes())
+      history.add_change(applied, index);
   }
   return history;
 }
 
-bool TableHistory::is_successor(uint64_t table_id, uint64_t previous_id) const {
-  if (!tables_.contains(table_id) || !tables_.contains(previous_id)) return false;
+void TableHistory::add_change(const pb::DdlEntry::AppliedChange& applied, size_t entry_index) {
+  const pb::TableChange& change = applied.change();
+  if (!change.has_create_table() && !change.has_rename_table() && !change.has_drop_table()) return;
+  const uint64_t id = applied.table().table_id();
+  TableRecord*& table = tables_[id];
+  if (table == nullptr) {
+    table = records_.emplace_back(std::make_unique<TableRecord>(entry_index)).get();
+    table->ids = {id};
+  }
+  if (change.has_drop_table()) {
+    if (table->ids.back() == id) table->removal_index = entry_index;
+    return;
+  }
+  const std::string& name =
+      change.has_rename_table() ? change.rename_table() : applied.table().name();
+  // The name of a staging table has the backup's snapshot, and then the table's former ID.
+  if (change.create_table().is_staging() && table->backup_id.empty())
+    table->backup_id = name.substr(0, name.rfind('_'));
+  TableRecord*& holder = holders_[name];
+  if (holder != nullptr && holder != table && change.create_table().is_rewrite() &&
+      holder->removal_index >= entry_index) {
+    // A restored log has the rewrites that preceded the backup.
+    if (!table->backup_id.empty()) holder->backup_id = table->backup_id;
+    holder->ids.push_back(id);
+    table = holder;
+  }
+  // A restore's entry drops its staging table, and creates it again under its final name.
+  table->removal_index = SIZE_MAX;
+  table->names.insert(name);
+  const TableRecord* const previous = std::exchange(holder, table);
+  if (previous == table) return;
+  table->is_recreated = previous != nullptr && change.has_create_table();
+  if (previous != nullptr && change.has_rename_table() &&
+      previous->removal_index >= table->creation_index) {
+    table->predecessor = previous;
+  }
+}
+
+auto TableHistory::find_table(uint64_t table_id) const -> const TableRecord* {
+  const auto entry = tables_.find(table_id);
+  return entry == tables_.end() ? nullptr : entry->second;
+}
+
+bool TableHistory::is_successor(const TableRecord& table, const TableRecord& previous) {
   // Two tables that have swapped their names are each other's predecessors.
-  for (std::set<uint64_t> visited_ids; table_id != previous_id;) {
-    const TableRecord& table = tables_.at(table_id);
-    if (!table.backup_id.empty() || (table.is_recreated && !table.is_rewrite)) return false;
-    if (table.predecessor_id == 0 || !visited_ids.insert(table_id).second)
-      return table.creation_index <= tables_.at(previous_id).removal_index;
-    table_id = table.predecessor_id;
+  std::set<const TableRecord*> visited_records;
+  for (const TableRecord* record = &table; record != &previous; record = record->predecessor) {
+    if (!record->backup_id.empty() || record->is_recreated) return false;
+    if (record->predecessor == nullptr || !visited_records.insert(record).second)
+      return record->creation_index <= previous.removal_index;
   }
   return true;
 }
 
+bool TableHistory::is_successor(uint64_t table_id, uint64_t previous_id) const {
+  const TableRecord* const table = find_table(table_id);
+  const TableRecord* const previous = find_table(previous_id);
+  return table != nullptr && previous != nullptr && is_successor(*table, *previous);
+}
+
 bool TableHistory::has_same_origin(uint64_t table_id, uint64_t other_id) const {
-  std::string backup_id;
-  for (const uint64_t id : list_ids(other_id)) {
-    if (backup_id.empty() && tables_.contains(id)) backup_id = tables_.at(id).backup_id;
-  }
-  if (backup_id.empty()) return true;
-  const std::set<std::string> names = list_names(table_id);
-  return std::ranges::any_of(tables_, [&](const auto& entry) {
-    const auto& [id, table] = entry;
-    return table.backup_id == backup_id &&
-           std::ranges::find_first_of(table.names, names) != table.names.end() &&
-           is_successor(table_id, id);
+  const TableRecord* const table = find_table(table_id);
+  const TableRecord* const other = find_table(other_id);
+  if (table == nullptr || other == nullptr || other->backup_id.empty()) return true;
+  return std::ranges::any_of(tables_ | std::views::values, [&](const TableRecord* restored) {
+    return restored->backup_id == other->backup_id &&
+           std::ranges::find_first_of(restored->names, table->names) != restored->names.end() &&
+           is_successor(*table, *restored);
   });
 }
 
 std::vector<uint64_t> TableHistory::list_ids(uint64_t table_id) const {
-  std::vector<uint64_t> ids = {table_id};
-  while (tables_.contains(ids.back()) && tables_.at(ids.back()).is_rewrite &&
-         !std::ranges::contains(ids, tables_.at(ids.back()).predecessor_id)) {
-    ids.push_back(tables_.at(ids.back()).predecessor_id);
-  }
-  return ids;
+  const TableRecord* const table = find_table(table_id);
+  return table == nullptr ? std::vector{table_id} : table->ids;
 }
 
 std::set<std::string> TableHistory::list_names(uint64_t table_id) const {
-  std::set<std::string> names;
-  for (const uint64_t id : list_ids(table_id)) {
-    if (tables_.contains(id)) names.insert_range(tables_.at(id).names);
-  }
-  return names;
+  const TableRecord* const table = find_table(table_id);
+  return table == nullptr ? std::set<std::string>() : table->names;
 }
 
 }  // namespace nyala

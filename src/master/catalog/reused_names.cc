@@ -1,6 +1,7 @@
 #include "master/catalog/reused_names.h"
 
 #include <ranges>
+#include <utility>
 
 namespace nyala {
 
@@ -44,7 +45,8 @@ std::set<TableId> ReusedNames::add_entry(const pb::DdlEntry& entry) {
         tables_[table_id].former_column_names.insert(change.drop_column());
         break;
       case pb::TableChange::kSetSqlRules:
-        update_enum_labels(table_id, change.set_sql_rules(), entry.position());
+        if (update_enum_labels(table_id, change.set_sql_rules(), entry.position()))
+          outdated_ids.insert(table_id);
         break;
       default:
         break;
@@ -66,7 +68,7 @@ void ReusedNames::take_table_name(TableId table_id, const std::string& name, uin
   }
 }
 
-void ReusedNames::update_enum_labels(TableId table_id, const pb::SqlRules& rules,
+bool ReusedNames::update_enum_labels(TableId table_id, const pb::SqlRules& rules,
                                      uint64_t position) {
   EnumLabels labels;
   for (const pb::SqlRules::Check& check : rules.checks()) {
@@ -75,9 +77,15 @@ void ReusedNames::update_enum_labels(TableId table_id, const pb::SqlRules& rules
         labels[column_id][value.stored_text()] = value.label();
     }
   }
-  if (labels.empty() && !tables_.contains(table_id)) return;
+  if (labels.empty() && !tables_.contains(table_id)) return false;
   TableNames& table = tables_[table_id];
+  bool has_reused_label = false;
   for (const auto& [column_id, column_labels] : labels) {
+    for (const auto& [stored_text, label] : column_labels) {
+      std::string& last_text =
+          table.stored_texts.try_emplace({column_id, label}, stored_text).first->second;
+      has_reused_label |= std::exchange(last_text, stored_text) != stored_text;
+    }
     const auto previous = table.enum_labels.find(column_id);
     if (previous == table.enum_labels.end()) continue;
     for (const auto& [stored_text, label] : column_labels) {
@@ -87,6 +95,7 @@ void ReusedNames::update_enum_labels(TableId table_id, const pb::SqlRules& rules
     }
   }
   table.enum_labels = std::move(labels);
+  return has_reused_label;
 }
 
 std::map<std::string, uint64_t> ReusedNames::list_lost_names(TableId table_id) const {

@@ -14,7 +14,7 @@ namespace nyala {
 class ReusedNames {
  public:
   /// Call it for each entry of the log, in order. Returns the tables that have lost a former name
-  /// to another table, or the former name of a column to another column.
+  /// to another table, or the former name of a column or an enum value to another one.
   std::set<TableId> add_entry(const pb::DdlEntry& entry);
   /// Returns the position of the last entry in which another table gave up a name that this one was
   /// renamed to, or in which a column got another column's former name, or 0.
@@ -33,13 +33,16 @@ class ReusedNames {
     uint64_t reuse_position = 0;
     std::map<std::string, uint64_t> lost_names;
     EnumLabels enum_labels;
+    /// By column ID and present or former label, the last stored text.
+    std::map<std::pair<uint32_t, std::string>, std::string> stored_texts;
     uint64_t enum_rename_position = 0;
   };
 
   /// Adds the other tables that once had `name` to `outdated_ids`, the first time that it is taken.
   void take_table_name(TableId table_id, const std::string& name, uint64_t position,
                        std::set<TableId>& outdated_ids);
-  void update_enum_labels(TableId table_id, const pb::SqlRules& rules, uint64_t position);
+  /// Returns true if a label denotes another value than before.
+  bool update_enum_labels(TableId table_id, const pb::SqlRules& rules, uint64_t position);
 
   /// By name, the position at which each table last gave it up.
   std::map<std::string, std::map<TableId, uint64_t>> former_table_names_;

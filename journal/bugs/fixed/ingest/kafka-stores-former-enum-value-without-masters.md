@@ -6,8 +6,8 @@
 
 **Cause.** Without the masters, the writer keeps its last definition. The tablets reject a reused name of a column, but not a reused label.
 
-**Fix.** A table with an enum column waits for the masters. Refreshing while idle would miss a rename just before the outage.
+**Fix.** From cluster version 6, the tablets reject earlier definitions once a label denotes another value, and the client does not resend rows that it has converted with one. Refreshing while idle would miss a rename just before the outage. A first fix made every table with an enum column wait for the masters, although 0.5.0 continues.
 
-**Cost.** Such a stream pauses while they are down.
+**Cost.** The stream waits for the masters after such a reuse. Without them, a renamed label that was not reused still denotes its value, like the former name of a column.
 
-**Test.** `test_enum_label_is_not_resolved_without_the_masters` in `tests/process/ingest/kafka/test_stream_identity.py`.
+**Test.** `test_enum_label_is_not_resolved_without_the_masters` and `test_table_with_an_enum_takes_messages_without_the_masters` in `tests/process/ingest/kafka/test_stream_identity.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** A table that is created under a used name counts as recreated until it is renamed. `ADD PRIMARY KEY` had given it another ID, so the rename did not clear that.
 
-**Fix.** A rename clears it for all of the table's IDs.
+**Fix.** A table keeps one record through its rewrites, and only a rename gives it a predecessor. Clearing the mark for all its IDs was not enough: the earlier holder of the staging name still counted as the predecessor, in place of the replaced table.
 
 **Cost.** None.
 
-**Test.** `test_position_follows_repeated_swaps_with_a_rewritten_copy` in `tests/process/ingest/kafka/test_stream_identity.py`.
+**Test.** `test_position_follows_repeated_swaps_with_a_rewritten_copy` and the two tests after it in `tests/process/ingest/kafka/test_stream_identity.py`.

@@ -183,3 +183,11 @@ def test_table_with_ranges_and_without_a_key_takes_every_object(cluster, create_
     stream.ingest_messages([{"day": day, "kind": "a"} for day in (1, 1, 9)])
     assert stream.list_rows() == [(1, "a"), (1, "a")]
     assert stream.list_dead_letters("message_offset") == [(2,)]
+
+
+def test_message_key_is_no_value_of_a_table_without_a_key(cluster, create_stream):
+    stream = create_stream(cluster, "(day int NOT NULL, kind text) PARTITION BY RANGE (day)")
+    stream.run_sql("SELECT nyala.add_range_partition('$table', 0, 9)")
+    stream.ingest_messages([(b"7", {"kind": "a"}), (b"7", {"day": 1, "kind": "b"})])
+    assert stream.list_rows() == [(1, "b")]
+    assert stream.list_dead_letters("message_offset") == [(0,)]

@@ -99,6 +99,48 @@ def test_position_follows_repeated_swaps_with_a_rewritten_copy(cluster, create_s
     assert stream.list_rows() == [(0,), (1,), (2,)]
 
 
+def test_swapped_copy_may_have_the_former_name_of_a_recreated_table(cluster, create_stream):
+    stream = create_stream(cluster, "(id int PRIMARY KEY)")
+    stream.ingest_messages([{"id": 1}])
+    for statement in [
+        "CREATE TABLE $table_copy (id int)",
+        "DROP TABLE $table_copy; CREATE TABLE $table_copy (id int)",
+        "DROP TABLE $table_copy; CREATE TABLE $table_copy AS TABLE $table",
+        "ALTER TABLE $table_copy ADD PRIMARY KEY (id)",
+        "DROP TABLE $table; ALTER TABLE $table_copy RENAME TO $table",
+    ]:
+        stream.run_sql(statement)
+    stream.ingest_messages([{"id": 2}])
+    assert stream.list_rows() == [(1,), (2,)]
+
+
+def test_rewritten_copy_of_a_recreated_table_needs_new_positions(cluster, create_stream):
+    stream = create_stream(cluster, "(id int PRIMARY KEY)")
+    stream.ingest_messages([{"id": 1}])
+    for statement in [
+        "DROP TABLE $table; CREATE TABLE $table (id int)",
+        "CREATE TABLE $table_copy AS TABLE $table",
+        "ALTER TABLE $table_copy ADD PRIMARY KEY (id)",
+        "DROP TABLE $table; ALTER TABLE $table_copy RENAME TO $table",
+    ]:
+        stream.run_sql(statement)
+    assert "restored or created again" in stream.start_ingest().wait_for_failure()
+
+
+def test_restored_positions_continue_in_their_original_table(
+    create_cluster, create_stream, tmp_path
+):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
+    stream = create_stream(cluster, "(id int PRIMARY KEY)")
+    stream.ingest_messages([{"id": 1}])
+    cluster.run_command("backup", tmp_path / "backup")
+    stream.ingest_messages([{"id": 2}])
+    stream.run_sql("DROP TABLE nyala_ingest_positions")
+    cluster.run_command("restore", tmp_path / "backup", "nyala_ingest_positions")
+    stream.ingest_messages([{"id": 3}])
+    assert stream.list_rows() == [(1,), (2,), (3,)]
+
+
 @pytest.mark.parametrize("replacement", ["earlier_backup", "new_table", "same_backup", "rewrite"])
 def test_restored_positions_need_the_table_of_their_backup(
     create_cluster, create_stream, tmp_path, replacement
@@ -125,22 +167,41 @@ def test_restored_positions_need_the_table_of_their_backup(
         assert stream.list_rows() == [(0,), (1,), (2,)]
 
 
-def test_enum_label_is_not_resolved_without_the_masters(create_cluster, create_stream):
+def create_enum_stream(create_cluster, create_stream):
     cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
-    cluster.open_connection().execute("CREATE TYPE plan AS ENUM ('premium')")
-    stream = create_stream(cluster, "(id int PRIMARY KEY, plan plan)")
+    with cluster.open_connection() as connection:
+        connection.execute("CREATE TYPE plan AS ENUM ('premium', 'basic')")
+    return create_stream(cluster, "(id int PRIMARY KEY, plan plan)")
+
+
+@pytest.mark.parametrize("change", ["ADD VALUE", "RENAME VALUE 'basic' TO"], ids=["add", "rename"])
+def test_enum_label_is_not_resolved_without_the_masters(create_cluster, create_stream, change):
+    stream = create_enum_stream(create_cluster, create_stream)
     process = stream.start_ingest()
     stream.send_messages([{"id": 1, "plan": "premium"}])
     stream.wait_for_commit(process)
     stream.run_sql("ALTER TYPE plan RENAME VALUE 'premium' TO 'legacy'")
-    stream.run_sql("ALTER TYPE plan ADD VALUE 'premium'")
-    cluster.pause_nodes("master-0")
+    stream.run_sql(f"ALTER TYPE plan {change} 'premium'")
+    stream.cluster.pause_nodes("master-0")
     stream.send_messages([{"id": 2, "plan": "premium"}])
-    # Longer than the writer waits for the definition of a table without an enum.
+    # Longer than the writer waits for the table's definition.
     time.sleep(8)
-    cluster.resume_nodes("master-0")
+    stream.cluster.resume_nodes("master-0")
     stream.wait_for_commit(process)
     assert stream.list_rows() == [(1, "legacy"), (2, "premium")]
+
+
+def test_table_with_an_enum_takes_messages_without_the_masters(create_cluster, create_stream):
+    stream = create_enum_stream(create_cluster, create_stream)
+    process = stream.start_ingest()
+    stream.send_messages([{"id": 1, "plan": "premium"}])
+    stream.wait_for_commit(process)
+    stream.run_sql("ALTER TYPE plan ADD VALUE 'free'")
+    stream.cluster.pause_nodes("master-0")
+    stream.send_messages([{"id": 2, "plan": "basic"}])
+    process.wait_for_output("events=2 ")
+    stream.cluster.resume_nodes("master-0")
+    assert stream.list_rows() == [(1, "premium"), (2, "basic")]
 
 
 @pytest.mark.parametrize(
