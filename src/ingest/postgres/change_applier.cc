@@ -96,6 +96,13 @@ Result<uint64_t> ChangeApplier::stage_transactions(std::span<const SourceTransac
   return change_count_;
 }
 
+std::vector<TableHandle> ChangeApplier::list_written_tables() const {
+  std::vector<TableHandle> tables;
+  for (const auto& [oid, pending] : pending_tables_)
+    tables.push_back(pending.table->target.get_table());
+  return tables;
+}
+
 void ChangeApplier::finish_commit() {
   for (auto& [oid, pending] : pending_tables_)
     pending.table->committed_layout = std::move(pending.layout);

@@ -26,6 +26,8 @@ class ChangeApplier {
                                       bool skips_truncations = false);
   Result<std::vector<const TargetTable*>> list_truncated_tables(
       std::span<const SourceTransaction> transactions);
+  /// Returns the tables of the last stage_transactions.
+  std::vector<TableHandle> list_written_tables() const;
   /// Must follow each commit.
   void finish_commit();
 

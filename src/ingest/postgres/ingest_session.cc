@@ -344,7 +344,7 @@ class IngestSession {
                      applier.stage_transactions(transactions, uses_gateway));
     RETURN_IF_ERROR(std::ranges::any_of(transactions, has_truncation)
                         ? catalog_.check_table_names(tables_)
-                        : catalog_.poll_table_names(tables_));
+                        : catalog_.poll_table_names(tables_, applier.list_written_tables()));
     store_.stage_last_commit(transactions.back().commit);
     RETURN_IF_ERROR(uses_gateway ? commit_truncation(context_.gateway, context_.sink, store_,
                                                      truncated_tables, end_lsn)

@@ -31,10 +31,19 @@ std::string make_create_statement(const SourceTable& table, std::string_view nam
   return fmt::format("CREATE TABLE {} ({})", table.qualify_name(name), fmt::join(elements, ", "));
 }
 
+std::unexpected<Error> make_lost_table_error(const Table& table) {
+  return make_error(ErrorCode::kUnavailable, "table {:?} was renamed or dropped in Nyala",
+                    table.name);
+}
+
 }  // namespace
 
 Result<TableHandle> TargetCatalog::open_table(TableId id) {
-  return sink_.retry_operation([&] { return sink_.get_client().open_table(id); });
+  Result<TableHandle> table =
+      sink_.retry_operation([&] { return sink_.get_client().open_table(id); });
+  if (!table && table.error().code == ErrorCode::kNotFound)
+    table.error().code = ErrorCode::kUnavailable;
+  return table;
 }
 
 Result<TextRows> TargetCatalog::execute_sql(const std::string& statements) {
@@ -112,7 +121,20 @@ Result<uint64_t> TargetCatalog::fetch_catalog_version(Duration timeout) {
       .transform(&pb::GetTableResponse::catalog_version);
 }
 
-Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandle>& tables) {
+Result<void> TargetCatalog::check_names_on_tablets(std::span<const TableHandle> tables) {
+  BlockingClient& client = sink_.get_client();
+  for (const TableHandle& table : tables) {
+    // Unlike a write, a scan needs the newest version, so it waits until the client has that.
+    RETURN_IF_ERROR(
+        sink_.retry_operation([&] { return client.collect_rows(table, {.limit = 1}); }));
+    if (client.get_async_client().get_newest_table(table)->name != table->name)
+      return make_lost_table_error(*table);
+  }
+  return {};
+}
+
+Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandle>& tables,
+                                             std::span<const TableHandle> written_tables) {
   // The timeout covers an election of the masters.
   constexpr std::chrono::seconds kPollTimeout(5);
   constexpr std::chrono::milliseconds kProbeWait(20);
@@ -122,7 +144,7 @@ Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandl
     const auto deadline = std::chrono::steady_clock::now() + kProbeWait;
     client.wait_until(
         [&] { return pending_probe_.expired() || std::chrono::steady_clock::now() >= deadline; });
-    if (!pending_probe_.expired()) return {};
+    if (!pending_probe_.expired()) return check_names_on_tablets(written_tables);
   }
   const Result<uint64_t> version = fetch_catalog_version(kPollTimeout);
   if (!version && is_transient_error(version.error())) {
@@ -130,7 +152,7 @@ Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandl
     pending_probe_ = probe;
     client.get_async_client().open_table(sink_.get_position_table().id,
                                          [probe](const Result<TableHandle>&) {});
-    return {};
+    return check_names_on_tablets(written_tables);
   }
   RETURN_IF_ERROR(version);
   return *version == checked_catalog_version_ ? Result<void>() : check_table_names(tables);
@@ -141,14 +163,22 @@ Result<void> TargetCatalog::check_table_names(const std::map<uint32_t, TableHand
   ASSIGN_OR_RETURN(const uint64_t version,
                    sink_.retry_operation([&] { return fetch_catalog_version(kCatalogTimeout); }));
   if (version == checked_catalog_version_) return {};
-  ASSIGN_OR_RETURN(const auto summaries,
-                   sink_.retry_operation([&] { return sink_.get_client().list_tables(); }));
-  std::map<TableId, std::string_view> names;
-  for (const TableSummary& summary : summaries) names[summary.id] = summary.name;
+  BlockingClient& client = sink_.get_client();
+  ASSIGN_OR_RETURN(const pb::ListTablesResponse response, sink_.retry_operation([&] {
+    return call_master(client, kListTablesMethod, pb::ListTablesRequest(), kCatalogTimeout);
+  }));
+  std::map<TableId, const pb::TableDefinition*> definitions;
+  for (const auto& entry : response.tables())
+    definitions[{entry.table().table_id()}] = &entry.table();
   for (const TableHandle& table : tables | std::views::values) {
-    if (names[table->id] == table->name) continue;
-    return make_error(ErrorCode::kUnavailable, "table {:?} was renamed or dropped in Nyala",
-                      table->name);
+    const pb::TableDefinition* const definition = definitions[table->id];
+    if (definition == nullptr || definition->name() != table->name)
+      return make_lost_table_error(*table);
+    // With an earlier version, check_names_on_tablets would wait for the masters.
+    if (client.get_async_client().get_newest_table(table)->schema.version <
+        read_schema_version(definition->schema())) {
+      RETURN_IF_ERROR(open_table(table->id));
+    }
   }
   checked_catalog_version_ = version;
   return {};
@@ -170,6 +200,8 @@ Result<std::map<uint32_t, TableHandle>> TargetCatalog::recover_tables(const Inge
       const SourceTable* const source = sources[summary.id];
       if (source != nullptr && summary.name == join_table_name(source->schema_name, source->name)) {
         ASSIGN_OR_RETURN(tables[source->oid], open_table(summary.id));
+        if (tables[source->oid]->name != summary.name)
+          return make_lost_table_error(*tables[source->oid]);
         statements += make_column_recovery(state, *source, *tables[source->oid]);
       } else if (names_.parse_generation(name).value_or(state.generation) < state.generation) {
         const std::string sql_name = quote_identifier(schema_name) + '.' + quote_identifier(name);

@@ -23,11 +23,15 @@ class TargetCatalog {
   Result<std::map<uint32_t, TableHandle>> recover_tables(const IngestState& state);
   /// kUnavailable if a user has dropped or renamed one of `tables`.
   Result<void> check_table_names(const std::map<uint32_t, TableHandle>& tables);
-  /// The same, but it succeeds while the masters are unavailable, so that changes of rows continue.
-  Result<void> poll_table_names(const std::map<uint32_t, TableHandle>& tables);
+  /// The same, but while the masters are unavailable, it checks only `written_tables`, and waits
+  /// only if the definition of one has changed.
+  Result<void> poll_table_names(const std::map<uint32_t, TableHandle>& tables,
+                                std::span<const TableHandle> written_tables = {});
 
  private:
+  Result<void> check_names_on_tablets(std::span<const TableHandle> tables);
   Result<uint64_t> fetch_catalog_version(Duration timeout);
+  /// kUnavailable if a user has dropped it.
   Result<TableHandle> open_table(TableId id);
   /// Runs `statements` in one transaction.
   Result<TextRows> execute_sql(const std::string& statements);

@@ -6,7 +6,7 @@
 
 **Cause.** Only the commits checked for a dropped table, and the reload's reads came first.
 
-**Fix.** After any permanent error, the session checks its tables' names, and starts again if one has changed.
+**Fix.** After any permanent error, the session checks its tables' names, and starts again if one has changed. So does a drop or rename between the listing and the opening of its tables.
 
 **Cost.** One call to the masters before the command fails.
 

@@ -182,6 +182,44 @@ def test_table_that_is_renamed_after_an_outage_leaves_the_stream(create_cluster,
         assert replication.run_on_target("TABLE archive") == [(1,)]
 
 
+def test_table_that_is_renamed_before_an_outage_keeps_its_rows(create_cluster, private_server):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
+    with open_replication(cluster, private_server) as replication:
+        replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+        replication.replace_publication("FOR TABLE t")
+        process = replication.start_ingest("--request-timeout=2")
+        process.wait_for_output("following")
+        process.send_signal(signal.SIGSTOP)
+        replication.run_on_target("ALTER TABLE t RENAME TO archive")
+        cluster.pause_nodes("master-0")
+        replication.run_on_source("DELETE FROM t")
+        retry_count = process.read_output().count("retrying")
+        process.send_signal(signal.SIGCONT)
+        process.wait_until(
+            lambda: (
+                process.read_output().count("retrying") > retry_count
+                or "events=2 " in process.read_output()
+            )
+        )
+        cluster.resume_nodes("master-0")
+        process.wait_until(lambda: replication.list_target_tables() == ["archive", "t"])
+        assert replication.run_on_target("TABLE archive") == [(1,)]
+
+
+def test_altered_table_takes_changes_without_the_masters(create_cluster, private_server):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
+    with open_replication(cluster, private_server) as replication:
+        replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY)")
+        process = replication.start_following()
+        replication.run_on_target("ALTER TABLE t ADD note text")
+        replication.run_on_source("INSERT INTO t VALUES (1)")
+        process.wait_until(lambda: replication.run_on_target("SELECT id FROM t") == [(1,)])
+        cluster.kill_nodes("master-0")
+        replication.run_on_source("UPDATE t SET id = 2")
+        process.wait_until(lambda: replication.run_on_target("SELECT id FROM t") == [(2,)])
+        cluster.start_nodes("master-0")
+
+
 def test_table_that_is_dropped_during_a_reload_is_copied_again(replication):
     replication.run_on_source("""
         CREATE TABLE large (id int PRIMARY KEY); CREATE TABLE small (id int PRIMARY KEY);
