@@ -82,6 +82,7 @@ Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connecti
     entry.relation = ANY ('{{{}}}')
       AND entry.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
     OR entry.classid = 'pg_type'::regclass AND entry.mode <> 'AccessShareLock'
+      AND EXISTS (SELECT FROM pg_enum WHERE enumtypid = entry.objid)
     OR entry.classid = 'pg_publication'::regclass)sql";
   return list_lock_holders(connection, fmt::format(kCondition, fmt::join(table_oids, ",")));
 }

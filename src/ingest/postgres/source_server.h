@@ -30,8 +30,8 @@ Result<Lsn> read_log_end(PostgresConnection& connection);
 /// Returns a position after every commit that is visible, which the stream will reach soon.
 /// Requires a source that is not a standby.
 Result<Lsn> flush_log(PostgresConnection& connection);
-/// Returns the IDs of the running transactions whose locks show DDL on one of the tables, a type or
-/// a publication.
+/// Returns the IDs of the running transactions whose locks show DDL on one of the tables, an enum
+/// type or a publication.
 Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connection,
                                                     const std::set<uint32_t>& table_oids);
 /// Returns the IDs of the running transactions that may have changed one of the tables. One that

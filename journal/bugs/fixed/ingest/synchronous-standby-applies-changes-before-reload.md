@@ -10,10 +10,11 @@
 
 | Case | Confirmed |
 |---|---|
-| A streamed, invisible transaction holds a lock of DDL on a published table, a type or a publication | The log up to it, after the earlier transactions have applied |
+| A streamed, invisible transaction holds a lock of DDL on a published table, an enum type or a publication | The log up to it, after the earlier transactions have applied |
 | Waiting commits prevent the snapshot of a reload | The log up to the last catalog read |
 | The first slot is being created | What has waited for 2 s, so that a working standby comes first |
 
+A first version took a lock of any type for DDL, and so also confirmed each transaction that drops a temporary table.
 Confirming every commit before applying it would be simpler, but the source's clients could then rely on none. Keeping the stream open does not work: the source counts only one of two standbys of equal priority.
 
 **Cost.** Those commits return before Nyala has them, which matters if the source is lost before the reload ends. A transaction with DDL or `TRUNCATE` reopens the stream, and each commit reads `pg_locks`. Other sources pay nothing.

@@ -108,6 +108,17 @@ def test_synchronous_standby_applies_nothing_before_a_reload(
     replication.assert_replicated(process, "prices", "units", "other")
 
 
+def test_commit_with_a_temporary_table_waits_for_the_stream(primary, primary_replication):
+    replication = primary_replication
+    replication.run_on_source(PRICES)
+    replication.start_following()
+    require_synchronous_standby(primary, replication)
+    with replication.connect_to_source() as source, replication.connect_to_target() as target:
+        for row_count in range(1, 6):
+            source.execute("CREATE TEMP TABLE t () ON COMMIT DROP; INSERT INTO other VALUES (1)")
+            assert target.execute("SELECT count(*) FROM other").fetchone() == (row_count,)
+
+
 def test_only_synchronous_standby_completes_its_first_copy(primary, primary_replication):
     replication = primary_replication
     replication.run_on_source(DEFINITIONS, "ALTER TABLE totals ADD id int PRIMARY KEY DEFAULT 1")
