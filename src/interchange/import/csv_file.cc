@@ -5,6 +5,8 @@
 #include <absl/strings/strip.h>
 #include <arrow/api.h>
 
+#include <mutex>
+
 #include "interchange/import/csv_header.h"
 #include "interchange/text/csv_scanner.h"
 #include "interchange/text/text_chunk_reader.h"
@@ -91,11 +93,60 @@ CsvLayout examine_rows(std::string_view file_start, const CsvHeader& header,
   return layout;
 }
 
+/// Returns a reader of the rows after `header`.
+Result<TextChunkReader> open_rows(const TextSource& source, const CsvHeader& header) {
+  ASSIGN_OR_RETURN(TextChunkReader reader, TextChunkReader::open_file(source));
+  ASSIGN_OR_RETURN(const std::string_view text, reader.peek_text());
+  reader.skip_bytes(std::min(header.end_offset, text.size()));
+  return reader;
+}
+
+RecordEndFinder make_row_end_finder(const CsvHeader& header) {
+  return std::bind_back(find_csv_rows_end, header.delimiter, header.has_quoting);
+}
+
+/// The rows at the end of a file that all have the header's text. Thread-safe.
+class HeaderTrailer {
+ public:
+  HeaderTrailer(TextSource source, CsvHeader header)
+      : source_(std::move(source)), header_(std::move(header)) {}
+
+  /// The first call reads the file. An invalid file has no trailer.
+  int64_t get_first_line_number() {
+    std::call_once(search_flag_,
+                   [&] { first_line_number_ = find_first_line_number().value_or(INT64_MAX); });
+    return first_line_number_;
+  }
+
+ private:
+  Result<int64_t> find_first_line_number() const {
+    ASSIGN_OR_RETURN(TextChunkReader reader, open_rows(source_, header_));
+    int64_t first_line_number = 0;
+    std::vector<CsvField> fields;
+    while (true) {
+      ASSIGN_OR_RETURN(const auto chunk, reader.read_chunk(make_row_end_finder(header_)));
+      if (!chunk) return first_line_number;
+      int64_t line_number = chunk->first_line_number;
+      for (std::string_view text = chunk->text; !text.empty();) {
+        const char* row_start = text.data();
+        RETURN_IF_ERROR(consume_csv_row(text, header_.delimiter, fields, header_.has_quoting));
+        line_number += count_line_breaks({row_start, text.data()});
+        if (!has_header_text(fields, header_)) first_line_number = line_number;
+      }
+    }
+  }
+
+  const TextSource source_;
+  const CsvHeader header_;
+  std::once_flag search_flag_;
+  int64_t first_line_number_ = 0;
+};
+
 /// Parses one chunk into text columns.
 class CsvChunkDecoder {
  public:
-  CsvChunkDecoder(const CsvLayout& header, const CsvOptions& options)
-      : header_(header), options_(options), builders_(header.names.size()) {}
+  CsvChunkDecoder(const CsvLayout& header, const CsvOptions& options, HeaderTrailer& trailer)
+      : header_(header), options_(options), trailer_(trailer), builders_(header.names.size()) {}
 
   Result<InputBatch> decode_rows(const TextChunk& chunk,
                                  const std::shared_ptr<arrow::Schema>& schema) {
@@ -110,8 +161,7 @@ class CsvChunkDecoder {
       const bool is_skipped =
           is_empty && (fields.size() != builders_.size() || header_.is_empty_row_null == false);
       if (status && !is_skipped) {
-        is_in_header_trailer_ =
-            is_in_header_trailer_ || (chunk.is_last && starts_header_trailer(fields, text));
+        line_number_ = line_number;
         status = is_empty ? append_empty_row(fields, chunk.is_last && text.empty())
                           : append_row(row, fields);
         batch.null_row_count += is_empty;
@@ -129,24 +179,12 @@ class CsvChunkDecoder {
   }
 
  private:
-  /// True if `fields` and each row of `rest` have the header's text.
-  bool starts_header_trailer(std::span<const CsvField> fields, std::string_view rest) const {
-    if (options_.is_repeated_header_data.value_or(false) ||
-        std::ranges::count(header_.is_name_quoted, false) != 1 || !has_header_text(fields, header_))
-      return false;
-    for (std::vector<CsvField> later_fields; !rest.empty();) {
-      if (!consume_csv_row(rest, header_.delimiter, later_fields, header_.has_quoting) ||
-          !has_header_text(later_fields, header_))
-        return false;
-    }
-    return true;
-  }
-
   bool is_repeated_header(std::span<const CsvField> fields) const {
     if (!has_header_text(fields, header_)) return false;
     // See CsvFormat for the form in which an export has such a row.
-    const bool has_export_form =
-        is_in_header_trailer_ || !std::ranges::all_of(fields, &CsvField::is_quoted);
+    const bool has_export_form = !std::ranges::all_of(fields, &CsvField::is_quoted) ||
+                                 (std::ranges::count(header_.is_name_quoted, false) == 1 &&
+                                  line_number_ >= trailer_.get_first_line_number());
     for (size_t index = 0; has_export_form && index < fields.size(); ++index) {
       if (fields[index].is_quoted && !header_.has_unquoted_value[index] &&
           !header_.is_name_quoted[index]) {
@@ -231,8 +269,9 @@ class CsvChunkDecoder {
 
   const CsvLayout& header_;
   const CsvOptions& options_;
-  /// The current row and all later ones of the file have the header's text.
-  bool is_in_header_trailer_ = false;
+  HeaderTrailer& trailer_;
+  /// Of the current row.
+  int64_t line_number_ = 0;
   std::vector<arrow::StringBuilder> builders_;
   std::string buffer_;
 };
@@ -261,14 +300,12 @@ Result<InputFile> open_csv_file(const TextSource& source, const CsvOptions& opti
   for (const std::string& name : header.names)
     field_list.push_back(arrow::field(name, arrow::utf8()));
   const auto fields = arrow::schema(std::move(field_list));
+  const auto trailer = std::make_shared<HeaderTrailer>(source, header);
   const auto open_reader = [=] -> Result<BlockReader> {
-    ASSIGN_OR_RETURN(TextChunkReader reader, TextChunkReader::open_file(source));
-    ASSIGN_OR_RETURN(const std::string_view text, reader.peek_text());
-    reader.skip_bytes(std::min(header.end_offset, text.size()));
+    ASSIGN_OR_RETURN(TextChunkReader reader, open_rows(source, header));
     return std::move(reader).make_block_reader(
-        std::bind_back(find_csv_rows_end, header.delimiter, header.has_quoting),
-        [=](const TextChunk& chunk) {
-          return CsvChunkDecoder(header, options).decode_rows(chunk, fields);
+        make_row_end_finder(header), [=](const TextChunk& chunk) {
+          return CsvChunkDecoder(header, options, *trailer).decode_rows(chunk, fields);
         });
   };
   return InputFile{.path = source.path,

@@ -37,6 +37,8 @@ class TextChunkReader {
   /// Requires at most the size of the text that peek_text returned.
   void skip_bytes(size_t size_bytes);
 
+  /// Returns nothing at the end of the file.
+  Result<std::optional<TextChunk>> read_chunk(const RecordEndFinder& find_records_end);
   /// Consumes the reader. `decode_chunk` may run on any thread.
   BlockReader make_block_reader(
       RecordEndFinder find_records_end,
@@ -44,7 +46,6 @@ class TextChunkReader {
 
  private:
   Result<void> fill_buffer(size_t size_bytes);
-  Result<std::optional<TextChunk>> read_chunk(const RecordEndFinder& find_records_end);
 
   std::shared_ptr<arrow::io::ReadableFile> file_;
   std::shared_ptr<arrow::io::InputStream> stream_;

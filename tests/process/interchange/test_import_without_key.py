@@ -158,6 +158,16 @@ def test_a_quoted_header_in_one_column_needs_an_option(cluster, connection, writ
     assert read_rows(connection, table) == ["(a)", "(b)", "(word)"]
 
 
+def test_an_export_may_have_many_rows_that_equal_its_header(cluster, connection, tmp_path):
+    source, target = (create_table(connection, "word text") for _ in range(2))
+    for word, count in ("word", 300_000), ("other", 100_000):
+        connection.execute(f"INSERT INTO {source} SELECT '{word}' FROM generate_series(1, {count})")
+    cluster.run_command("export", source, tmp_path / "rows.csv")
+    cluster.run_command("import", target, tmp_path / "rows.csv")
+    counts = connection.execute(f"SELECT word, count(*) FROM {target} GROUP BY 1 ORDER BY 1")
+    assert counts.fetchall() == [("other", 100_000), ("word", 300_000)]
+
+
 def test_a_file_without_a_known_column_is_rejected(cluster, connection, write_file, tmp_path):
     table = create_table(connection, "id int, city text")
     pq.write_table(pa.table({"town": ["Oslo"]}), tmp_path / "rows.parquet")

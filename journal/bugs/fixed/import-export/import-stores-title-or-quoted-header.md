@@ -10,6 +10,7 @@
 
 - One of the next three rows may be the header if it has a name in every cell, and either follows an empty line or stands above a column of typed values. `N/A` and the like are no names.
 - With one column, every spelling of the row is also some concatenation. So an export now writes such rows last, where the other reading needs an empty second file, and import accepts them only there.
+  It reads such a file once more to find where they begin. A first version looked only in the last chunk, and rejected a longer run.
 
 **Cost.** A file whose first row has a word in a column of numbers, and no number or date, needs `--header-line 1`. An earlier export of one column with a row that equals its name needs `--repeated-header data`.
 A title directly above a table of only text is the same file as one without a title, and still names the columns.
