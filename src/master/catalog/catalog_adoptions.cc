@@ -55,8 +55,8 @@ void Catalog::adopt_table(const pb::CatalogEntry::AdoptTable& adoption, uint64_t
   definition.set_min_write_version(get_schema_version(definition));
   definition.set_change_timestamp(std::max(definition.change_timestamp(), timestamp));
   reject_snapshots_through(definition, timestamp);
-  for (auto [range, adopted] : std::views::zip(*table.mutable_ranges(), adoption.ranges())) {
-    if (adopted.tablets().empty()) continue;
+  for (const pb::RangeRecord& adopted : adoption.ranges()) {
+    pb::RangeRecord& range = find_or_insert_range(table, adopted.bounds());
     clear_adopting_range(table, range);
     *range.mutable_tablets() = adopted.tablets();
     range.set_first_tablet_id(adopted.tablets(0).origin_id());

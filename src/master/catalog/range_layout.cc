@@ -28,6 +28,20 @@ size_t count_tablets(const pb::TableRecord& table) {
   return tablet_count;
 }
 
+pb::RangeRecord& find_or_insert_range(pb::TableRecord& table, const pb::RangeBounds& bounds) {
+  auto& ranges = *table.mutable_ranges();
+  const auto get_lower = [](const pb::RangeRecord& range) {
+    return std::string_view(range.bounds().lower());
+  };
+  const auto index = static_cast<int>(
+      std::ranges::lower_bound(ranges, bounds.lower(), {}, get_lower) - ranges.begin());
+  if (index == ranges.size() || get_lower(ranges[index]) != bounds.lower()) {
+    *ranges.Add()->mutable_bounds() = bounds;
+    std::rotate(ranges.pointer_begin() + index, ranges.pointer_end() - 1, ranges.pointer_end());
+  }
+  return ranges[index];
+}
+
 bool is_divided_in_layout(const pb::RangeTablet& tablet, uint32_t bucket_count,
                           uint32_t tablet_count) {
   const Subbucket subbucket{tablet.subbucket()};

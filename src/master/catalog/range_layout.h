@@ -18,6 +18,10 @@ inline auto list_tablet_ids(const pb::RangeRecord& range) {
 
 size_t count_tablets(const pb::TableRecord& table);
 
+/// Requires that `bounds` are those of a range of `table`, or overlap none. An inserted range has
+/// no tablets.
+pb::RangeRecord& find_or_insert_range(pb::TableRecord& table, const pb::RangeBounds& bounds);
+
 /// True if the layout of `tablet_count` tablets divides `tablet`. That layout halves the widest
 /// subbuckets, the lowest first, so it is the same for all tables with one `bucket_count`.
 bool is_divided_in_layout(const pb::RangeTablet& tablet, uint32_t bucket_count,

@@ -60,14 +60,18 @@ Result<void> check_replication_factor(const Catalog& catalog, const pb::TableCha
                     change.set_replication_factor(), server_count);
 }
 
-Result<void> check_range_space(const Catalog& catalog, Coordinator& coordinator,
-                               const pb::TableChange& change) {
-  if (!change.has_add_range()) return {};
+/// A table serves no scan while one of its ranges is not placed.
+Result<void> check_range_placement(const Catalog& catalog, Coordinator& coordinator,
+                                   const pb::TableChange& change) {
+  if (!change.has_add_range() && !change.has_truncate_table()) return {};
   const auto table = catalog.find_table({change.table_id()}, change.table_name());
   if (!table) return {};
   ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options(),
                    ClusterLoad::Scope::kServers);
-  return check_placement_space(load, (*table)->definition().replication_factor());
+  const uint32_t replication_factor = (*table)->definition().replication_factor();
+  RETURN_IF_ERROR(check_server_count(load, replication_factor));
+  // A truncation frees the space for its tablets.
+  return change.has_add_range() ? check_placement_space(load, replication_factor) : Result<void>();
 }
 
 /// Until a dropped range is fenced, the table's tablets accept only the definition from before the
@@ -255,7 +259,7 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   bool follows_rename = false;
   size_t default_table_count = 0;
   for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
-    if (const auto checked = check_range_space(replica_.get_catalog(), coordinator_, change);
+    if (const auto checked = check_range_placement(replica_.get_catalog(), coordinator_, change);
         !checked) {
       return reply(std::unexpected(checked.error()));
     }

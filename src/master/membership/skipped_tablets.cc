@@ -82,6 +82,7 @@ class SkippedTabletPlanner {
     // The rows of a tablet that precedes every range have been removed since.
     std::erase_if(tablet_ids, [&](TabletId tablet_id) {
       if (!is_open && tablet_id > min_listed_id) return false;
+      if (may_have_added_rows(table, tablet_id, min_listed_id)) return false;
       remove_tablet(tablet_id, table_id);
       return true;
     });
@@ -90,6 +91,25 @@ class SkippedTabletPlanner {
     auto adoption = plan_table_adoption(catalog_, view_, table, is_range_removed, tablet_ids);
     if (adoption && is_committed(*adoption))
       *plan_.update.add_adopted_tables() = *std::move(adoption);
+  }
+
+  /// True if the lost changes may have added the range of `tablet_id` to `table`, and not removed
+  /// it.
+  bool may_have_added_rows(const pb::TableRecord& table, TabletId tablet_id,
+                           TabletId min_listed_id) const {
+    const TabletView& tablet = view_.get_tablet(tablet_id);
+    const pb::TabletDescription& description = *tablet.description;
+    // An adopted range may have been truncated by itself, and so shows no removal of other ones.
+    const bool precedes_truncation =
+        !table.ranges().empty() && tablet_id < min_listed_id &&
+        std::ranges::none_of(table.ranges(), &pb::RangeRecord::is_adopted);
+    if (precedes_truncation || !is_range_unlisted(table, description.partition().range()))
+      return false;
+    if (!description.has_is_open()) return true;
+    // An empty tablet of a rewrite may only have been staged.
+    return description.is_open() &&
+           (description.table().table_id() == table.definition().table_id() ||
+            tablet.row_count != 0);
   }
 
   /// Staged tablets have no rows. Empty ones are committed if no server has what they replace.

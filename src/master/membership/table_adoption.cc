@@ -116,6 +116,12 @@ pb::CatalogEntry::ChangeTables make_recovered_table(const Catalog& catalog,
   return creation;
 }
 
+bool is_range_unlisted(const pb::TableRecord& table, const pb::RangeBounds& bounds) {
+  return std::ranges::all_of(table.ranges(), [&](const pb::RangeRecord& range) {
+    return is_range_below(range.bounds(), bounds) || is_range_below(bounds, range.bounds());
+  });
+}
+
 pb::TabletRecord make_reported_record(const ClusterView& view, TabletId tablet_id) {
   pb::TabletRecord record;
   record.set_tablet_id(tablet_id.value);
@@ -141,14 +147,22 @@ std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
   }
   if (stored == nullptr) return std::nullopt;
 
+  // Only the ranges that can be adopted.
   TableTablets tablets;
-  for (const pb::RangeRecord& range : table.ranges())
-    tablets[{range.bounds().lower(), range.bounds().upper()}];
+  for (const auto& [range, is_removed] : std::views::zip(table.ranges(), is_range_removed)) {
+    if (is_removed) tablets[{range.bounds().lower(), range.bounds().upper()}];
+  }
+  pb::TableRecord extended = table;
   for (const TabletId tablet_id : open_ids) {
     const pb::TabletDescription& description = *view.get_tablet(tablet_id).description;
     const pb::Partition& partition = description.partition();
+    if (description.table().table_id() != stored->table_id()) continue;
+    if (is_range_unlisted(extended, partition.range())) {
+      find_or_insert_range(extended, partition.range());
+      tablets[{partition.range().lower(), partition.range().upper()}];
+    }
     const auto range = tablets.find({partition.range().lower(), partition.range().upper()});
-    if (description.table().table_id() != stored->table_id() || range == tablets.end()) continue;
+    if (range == tablets.end()) continue;
     // Two open tablets with the same rows are of a truncation that was only staged.
     if (!range->second.try_emplace({partition.bucket(), partition.subbucket()}, tablet_id).second)
       return std::nullopt;
@@ -159,22 +173,22 @@ std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
   adoption.set_expected_version(get_schema_version(table.definition()));
   adoption.set_bucket_count(stored->partition_schema().bucket_count());
   const bool is_rewrite = stored->table_id() != table.definition().table_id();
-  for (const auto& [range_tablets, is_removed] :
-       std::views::zip(tablets | std::views::values, is_range_removed)) {
-    pb::RangeRecord& range = *adoption.add_ranges();
+  for (const auto& [bounds, range_tablets] : tablets) {
+    pb::RangeRecord range;
+    *range.mutable_bounds() = convert_to_message(KeyRange{bounds.first, bounds.second});
     const auto add_bucket = [&](uint32_t bucket) {
       return add_covering_tablets(view, range_tablets, bucket, {}, range);
     };
-    if (!is_removed ||
-        !std::ranges::all_of(std::views::iota(0U, adoption.bucket_count()), add_bucket) ||
+    if (!std::ranges::all_of(std::views::iota(0U, adoption.bucket_count()), add_bucket) ||
         std::cmp_not_equal(range.tablets_size(), range_tablets.size())) {
-      if (is_rewrite) return std::nullopt;
-      range.clear_tablets();
+      continue;
     }
     for (const TabletId tablet_id : list_tablet_ids(range))
       *adoption.add_tablets() = make_reported_record(view, tablet_id);
+    *adoption.add_ranges() = std::move(range);
   }
-  if (adoption.tablets().empty()) return std::nullopt;
+  const bool is_partial = adoption.ranges_size() < extended.ranges_size();
+  if (adoption.tablets().empty() || (is_rewrite && is_partial)) return std::nullopt;
 
   const Result<Schema> stored_schema = decode_schema(stored->schema());
   const Result<Schema> previous_schema = decode_schema(table.definition().schema());
@@ -185,14 +199,12 @@ std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
   const auto keeps_sql_type = [&](const ColumnSchema& column) {
     return has_same_sql_type(column, table.definition().sql_rules(), stored->sql_rules());
   };
-  const bool is_partial = std::ranges::any_of(
-      adoption.ranges(), [](const pb::RangeRecord& range) { return range.tablets().empty(); });
   if (!schema || (is_rewrite && !std::ranges::all_of(schema->columns, keeps_sql_type)) ||
       partition_schema.SerializeAsString() != stored->partition_schema().SerializeAsString()) {
     if (is_partial) return std::nullopt;
     schema = *stored_schema;
     *adoption.mutable_creation() =
-        make_recovered_table(catalog, table, *stored, {adoption.tablets(0).tablet_id()});
+        make_recovered_table(catalog, extended, *stored, {adoption.tablets(0).tablet_id()});
   } else if (is_partial) {
     // The other ranges have the table's defaults and bucket count.
     if (adoption.bucket_count() != table.definition().partition_schema().bucket_count())

@@ -10,9 +10,9 @@
 namespace nyala {
 
 /// DDL has removed every tablet of the ranges of `table` that have `is_range_removed`. `tablet_ids`
-/// are described tablets of the table or of its rewrites. Those of a truncation replace each such
-/// range that their open ones cover, and those of a rewrite must cover all ranges. If the columns
-/// of a rewrite cannot serve as the table's, its tablets become the new table `recovered_ID`.
+/// are described tablets of the table or of its rewrites. The table's own replace each such range,
+/// and add each unlisted one, that their open ones cover. Those of a rewrite must cover all ranges.
+/// If its columns cannot serve as the table's, its tablets become the new table `recovered_ID`.
 std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
     const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
     const std::vector<bool>& is_range_removed, std::span<const TabletId> tablet_ids);
@@ -23,6 +23,9 @@ pb::CatalogEntry::ChangeTables make_recovered_table(const Catalog& catalog,
                                                     const pb::TableRecord& table,
                                                     const pb::TableDefinition& stored,
                                                     TabletId first_id);
+
+/// True if `bounds` overlap no range of `table`.
+bool is_range_unlisted(const pb::TableRecord& table, const pb::RangeBounds& bounds);
 
 /// True if the tablet's leader has described it as open.
 inline bool is_tablet_open(const TabletView& tablet) {

@@ -134,6 +134,11 @@ Result<void> check_placement_capacity(ClusterLoad& load, uint32_t replication_fa
                     replication_factor, candidates.size(), live_count);
 }
 
+Result<void> check_server_count(ClusterLoad& load, uint32_t replication_factor) {
+  if (list_candidates(load, replication_factor).size() >= replication_factor) return {};
+  return check_placement_capacity(load, replication_factor);
+}
+
 Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_factor) {
   const std::vector<ServerLoad*> candidates = list_candidates(load, replication_factor);
   const size_t live_count = std::ranges::count_if(candidates, &ServerLoad::is_live);

@@ -11,6 +11,9 @@ namespace nyala {
 /// Returns kUnavailable unless tablets with `replication_factor` replicas can be placed so that a
 /// majority of each are on live servers.
 Result<void> check_placement_capacity(ClusterLoad& load, uint32_t replication_factor);
+/// Like check_placement_capacity, but fails only if the return of servers that are down cannot
+/// help.
+Result<void> check_server_count(ClusterLoad& load, uint32_t replication_factor);
 /// Returns kDiskFull if full disks would keep a majority of a new tablet's replicas from being
 /// created. Every read of its table, and every snapshot of all tables, would wait for that tablet.
 Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_factor);

@@ -298,3 +298,50 @@ def test_a_missed_truncation_of_a_partition_is_adopted(create_cluster):
         session.execute("INSERT INTO trips VALUES (3), (13), (23)")
         days = [day for (day,) in session.execute("TABLE trips ORDER BY day")]
         assert days == [2, 3, 11, 12, 13, 23]
+
+
+def test_missed_partitions_lose_no_rows(create_cluster):
+    cluster = create_cluster(tservers=1)
+    session = cluster.open_connection()
+    names = ["added", "first", "truncated", "rewritten", "retyped"]
+
+    def add_partition(name, day):
+        session.execute(
+            f"CREATE TABLE {name}_{day} PARTITION OF {name} FOR VALUES FROM ({day}) TO ({day + 10})"
+        )
+        session.execute(f"INSERT INTO {name} VALUES ({day}, 1)")
+
+    cluster.stop_nodes("master-0")
+    for name in names:
+        session.execute(
+            f"CREATE TABLE {name} (day int PRIMARY KEY, size int) PARTITION BY RANGE (day)"
+        )
+        if name != "first":
+            add_partition(name, 10)
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    for name in names:
+        for day in (0, 20, 30):
+            add_partition(name, day)
+        session.execute(f"DROP TABLE {name}_30")
+    session.execute("TRUNCATE truncated_10")
+    session.execute("ALTER TABLE rewritten ALTER size SET NOT NULL")
+    session.execute("ALTER TABLE retyped ALTER size TYPE bigint")
+    with start_recovery(cluster, command) as survivor:
+        try:
+            session = connect_to_new_gateway(cluster)
+            query = "SELECT relname FROM pg_class WHERE relname ~ '^recovered_[0-9]+$'"
+            ((recovered_name,),) = wait_until(lambda: session.execute(query).fetchall())
+            for name, days in {
+                "added": [0, 10, 20],
+                "first": [0, 20],
+                "truncated": [0, 20],
+                "rewritten": [0, 10, 20],
+                recovered_name: [0, 10, 20],
+            }.items():
+                scan, rows = f"TABLE {name} ORDER BY day", [(day, 1) for day in days]
+                wait_until(lambda scan=scan, rows=rows: try_statement(session, scan) == rows, 60)
+                session.execute(f"INSERT INTO {name} VALUES (21, 1)")
+        finally:
+            survivor.kill()

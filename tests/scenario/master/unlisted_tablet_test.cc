@@ -292,5 +292,27 @@ TEST_F(UnlistedTabletTest, a_truncation_fences_the_servers_whose_registration_wa
   expect_rows("events", 0, 2);
 }
 
+TEST_F(UnlistedTabletTest, no_range_is_added_or_truncated_that_cannot_be_placed) {
+  start_cluster(1, 3);
+  pb::TableChange creation = make_create_table("events", 1);
+  creation.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);
+  *creation.mutable_create_table()->add_ranges() = make_range(0, 100);
+  check_ok(change_table(creation));
+  check_ok(insert_rows(open_table("events"), 0, 100));
+  run_for(1s);
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  run_for(2min);
+  for (int count = 0; count < 10; ++count, run_for(1s)) run_tablet_recovery();
+  pb::TableChange addition = make_truncation();
+  *addition.mutable_add_range() = make_range(100, 200);
+  for (const pb::TableChange& change : {addition, make_truncation()}) {
+    EXPECT_FALSE(change_table(change, 5s));
+    ASSERT_EQ(count_rows(open_table("events")), 100);
+  }
+  add_tservers(2);
+  check_ok(change_table(addition));
+  EXPECT_TRUE(insert_rows(open_table("events"), 100, 100));
+}
+
 }  // namespace
 }  // namespace nyala
