@@ -7,6 +7,7 @@
 #include "client/tombstones.h"
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/backup/logged_row_security.h"
+#include "interchange/backup/rule_dependencies.h"
 #include "interchange/export/table_export.h"
 #include "interchange/import/file_converter.h"
 #include "interchange/table_names.h"
@@ -29,14 +30,19 @@ struct TableSelection {
     *table.mutable_definition() = entry.table();
     if (const auto found = objects.find(entry.table().name()); found != objects.end())
       *table.mutable_objects() = found->second;
+    for (const pb::TableObjects::ForeignKey& key : table.objects().foreign_keys()) {
+      const auto found = primary_keys.find(key.referenced_table_name());
+      table.add_referenced_keys(found != primary_keys.end() ? found->second : "");
+    }
     return table;
   }
 
   uint64_t catalog_version = 0;
   bool may_lack_row_security = false;
   std::vector<TableEntry> entries;
-  /// By the name of the table.
+  /// These two are by name, for all tables of the cluster.
   std::map<std::string, pb::TableObjects> objects;
+  std::map<std::string, std::string> primary_keys;
 };
 
 /// Tables whose definitions were current at one leased snapshot.
@@ -70,6 +76,7 @@ Result<TableSelection> select_tables(BlockingClient& client,
   for (const TableEntry& entry : response.tables()) {
     if (names.empty() || std::ranges::contains(names, get_name(entry)))
       selection.entries.push_back(entry);
+    selection.primary_keys[get_name(entry)] = describe_primary_key(entry.table());
   }
   for (const pb::TableObjects& objects : response.sql_objects().table_objects())
     selection.objects[objects.table_name()] = objects;

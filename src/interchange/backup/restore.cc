@@ -224,7 +224,11 @@ class Restoration {
     const Result<void> enabled = check_feature(Feature::kTableObjects);
     if (!enabled && enabled.error().code != ErrorCode::kUnsupported) return enabled;
     ASSIGN_OR_RETURN(const pb::ListTablesResponse cluster, list_tables());
-    const std::set<std::string> table_names = list_table_names(cluster);
+    std::map<std::string, std::string> keys;
+    for (const auto& entry : cluster.tables())
+      keys[entry.table().name()] = describe_primary_key(entry.table());
+    for (const RestoredTable& table : tables_)
+      keys[table.source.definition().name()] = describe_primary_key(table.source.definition());
     for (RestoredTable& table : tables_) {
       if (!table.source.has_objects()) continue;
       if (!enabled) {
@@ -234,20 +238,12 @@ class Restoration {
         table.source.clear_objects();
         continue;
       }
-      for (const std::string& notice : remove_unavailable_objects(
-               *table.source.mutable_objects(), cluster.sql_objects(), table_names)) {
+      for (const std::string& notice :
+           remove_unavailable_objects(table.source, cluster.sql_objects(), keys)) {
         observer_.report_notice(notice);
       }
     }
     return {};
-  }
-
-  /// Returns the names of the tables that exist after the restore.
-  std::set<std::string> list_table_names(const pb::ListTablesResponse& cluster) const {
-    std::set<std::string> table_names;
-    for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());
-    for (const RestoredTable& table : tables_) table_names.insert(table.source.definition().name());
-    return table_names;
   }
 
   bool is_row_security_unknown() const {
@@ -296,7 +292,9 @@ class Restoration {
 
   /// Rejects a table that gateways could not define whole without the DDL log.
   Result<void> check_sql_objects(const pb::ListTablesResponse& cluster) const {
-    const std::set<std::string> table_names = list_table_names(cluster);
+    std::set<std::string> table_names;
+    for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());
+    for (const RestoredTable& table : tables_) table_names.insert(table.source.definition().name());
     for (const RestoredTable& table : tables_) {
       pb::TableDefinition definition = table.source.definition();
       if (std::ranges::contains(cluster.sql_objects().relation_names(), definition.name())) {

@@ -9,6 +9,10 @@
 #include <optional>
 #include <vector>
 
+#include <ranges>
+
+#include "common/data/hidden_key.h"
+
 namespace nyala {
 namespace {
 
@@ -142,15 +146,27 @@ Result<void> check_rule_dependencies(const pb::TableDefinition& table,
   return {};
 }
 
-std::vector<std::string> remove_unavailable_objects(pb::TableObjects& table,
-                                                    const pb::SqlObjectNames& objects,
-                                                    const std::set<std::string>& table_names) {
+std::string describe_primary_key(const pb::TableDefinition& table) {
+  const Schema schema = decode_schema(table.schema()).value_or(Schema());
+  std::string description;
+  for (const ColumnId id : get_primary_key(schema)) {
+    const ColumnSchema& column = *schema.find_column(id);
+    description +=
+        fmt::format("{}{:?} {}", description.empty() ? "" : ", ", column.name, column.type);
+  }
+  return description;
+}
+
+std::vector<std::string> remove_unavailable_objects(
+    pb::BackupManifest::Table& source, const pb::SqlObjectNames& objects,
+    const std::map<std::string, std::string>& keys) {
+  pb::TableObjects& table = *source.mutable_objects();
   std::vector<std::string> notices;
   for (const auto& partition : std::exchange(*table.mutable_partitions(), {})) {
     const std::string name =
         (partition.schema_name() == "public" ? "" : partition.schema_name() + '.') +
         partition.name();
-    if (!table_names.contains(name) && !std::ranges::contains(objects.relation_names(), name)) {
+    if (!keys.contains(name) && !std::ranges::contains(objects.relation_names(), name)) {
       *table.add_partitions() = partition;
       continue;
     }
@@ -159,14 +175,18 @@ std::vector<std::string> remove_unavailable_objects(pb::TableObjects& table,
                     "range without a name",
                     name, table.table_name()));
   }
-  for (const auto& key : std::exchange(*table.mutable_foreign_keys(), {})) {
-    if (table_names.contains(key.referenced_table_name())) {
+  const auto foreign_keys = std::exchange(*table.mutable_foreign_keys(), {});
+  for (const auto& [key, referenced_key] :
+       std::views::zip(foreign_keys, source.referenced_keys())) {
+    const auto current_key = keys.find(key.referenced_table_name());
+    if (current_key != keys.end() && current_key->second == referenced_key) {
       *table.add_foreign_keys() = key;
       continue;
     }
-    notices.push_back(fmt::format(
-        "foreign key \"{}\" of table \"{}\" is not restored, because table \"{}\" does not exist",
-        key.name(), table.table_name(), key.referenced_table_name()));
+    notices.push_back(
+        fmt::format("foreign key \"{}\" of table \"{}\" is not restored, because there is no table "
+                    "\"{}\" with the primary key ({})",
+                    key.name(), table.table_name(), key.referenced_table_name(), referenced_key));
   }
   return notices;
 }

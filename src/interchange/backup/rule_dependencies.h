@@ -1,13 +1,14 @@
 // The SQL objects that the rules of a table need, if it is restored without the DDL log.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <string_view>
 #include <utility>
 
 #include "common/result.h"
-#include "protocol/master.pb.h"
+#include "interchange/backup/backup.pb.h"
 
 namespace nyala {
 
@@ -20,10 +21,13 @@ Result<void> check_rule_dependencies(const pb::TableDefinition& table,
                                      const pb::SqlObjectNames& objects,
                                      const std::set<std::string>& table_names);
 
-/// Removes the partitions whose names are taken, and the foreign keys whose tables are not among
-/// `table_names`. Returns a notice for each.
-std::vector<std::string> remove_unavailable_objects(pb::TableObjects& table,
+/// Returns the names and types of the key columns, or "" if there are none.
+std::string describe_primary_key(const pb::TableDefinition& table);
+
+/// Removes the partitions whose names are taken, and the foreign keys whose tables are absent or
+/// have another key. `keys` has describe_primary_key by table name. Returns a notice for each.
+std::vector<std::string> remove_unavailable_objects(pb::BackupManifest::Table& source,
                                                     const pb::SqlObjectNames& objects,
-                                                    const std::set<std::string>& table_names);
+                                                    const std::map<std::string, std::string>& keys);
 
 }  // namespace nyala

@@ -53,7 +53,16 @@ def test_partitions_are_restored_with_their_table(private_cluster, tmp_path):
     assert read_rows(session, "events") == ["(1,2024-01-01)", "(3,2024-03-01)"]
 
 
-def test_foreign_keys_are_restored_if_their_tables_exist(private_cluster, tmp_path):
+@pytest.mark.parametrize(
+    "change",
+    [
+        "DROP TABLE lost",
+        "ALTER TABLE lost RENAME id TO code",
+        "ALTER TABLE lost DROP CONSTRAINT lost_pkey",
+        "ALTER TABLE lost ALTER id TYPE text",
+    ],
+)
+def test_foreign_keys_are_restored_if_their_keys_exist(private_cluster, tmp_path, change):
     session = private_cluster.open_connection()
     session.execute("""
         CREATE TABLE kept (id int PRIMARY KEY); CREATE TABLE lost (id int PRIMARY KEY);
@@ -65,7 +74,8 @@ def test_foreign_keys_are_restored_if_their_tables_exist(private_cluster, tmp_pa
         WHERE contype = 'f' ORDER BY 1"""
     keys = session.execute(query).fetchall()
     private_cluster.run_command("backup", tmp_path / "backup", "orders", "restored")
-    session.execute("DROP TABLE orders, lost, restored")
+    session.execute("DROP TABLE orders, restored")
+    session.execute(change)
     result = private_cluster.run_command("restore", tmp_path / "backup")
     assert 'foreign key "orders_b_fkey" of table "orders" is not restored' in result.stderr
     assert read_rows(session, "orders") == []

@@ -8,7 +8,8 @@
 **Cause.** These existed only in the statements of the DDL log, which such a restore omits.
 
 **Fix.** From cluster version 6, gateways list them for each table in `SqlObjectNames.table_objects`, and a backup copies that. A restore passes them in the table's rules, and the replay creates them.
-It omits with a note a partition whose name is taken, a foreign key whose table is absent, and an unpopulated view.
+It omits with a note a partition whose name is taken, a foreign key whose table is absent or has another key, and an unpopulated view.
+A first version checked only that table's name, so the replay failed to create such a foreign key, without a note.
 
 | Other option | Obstacle |
 |---|---|
