@@ -172,7 +172,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
-- [A change scan misses the rows that `clock_timestamp()` in a policy's function has hidden (open)](bugs/open/policy-function-reads-current-clock.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)

@@ -18,6 +18,7 @@ extern "C" {
 #include <catalog/pg_language_d.h>
 #include <catalog/pg_proc.h>
 #include <mb/pg_wchar.h>
+#include <parser/parse_coerce.h>
 #include <rewrite/rewriteHandler.h>
 #include <rewrite/rowsecurity.h>
 #include <utils/acl.h>
@@ -36,20 +37,27 @@ struct References {
   bool uses_clock = false;
 };
 
-constexpr std::array<Oid, 6> kClockFunctions = {
-    F_NOW,           F_TRANSACTION_TIMESTAMP, F_STATEMENT_TIMESTAMP, F_CLOCK_TIMESTAMP,
-    F_AGE_TIMESTAMP, F_AGE_TIMESTAMPTZ};
+constexpr std::array<Oid, 7> kClockFunctions = {
+    F_TIMEOFDAY,       F_NOW,           F_TRANSACTION_TIMESTAMP, F_STATEMENT_TIMESTAMP,
+    F_CLOCK_TIMESTAMP, F_AGE_TIMESTAMP, F_AGE_TIMESTAMPTZ};
 /// Keywords, and the special inputs of dates other than "now", which is also a function's name.
 constexpr std::array kClockWords = {"current_date", "current_time",   "current_timestamp",
                                     "localtime",    "localtimestamp", "today",
                                     "tomorrow",     "yesterday"};
 
-// These four require PostgreSQL mode.
+// These five require PostgreSQL mode.
 
 bool add_function(Oid function_id, void* references) {
   List*& ids = static_cast<References*>(references)->function_ids;
   ids = list_append_unique_oid(ids, function_id);
   return false;
+}
+
+/// As current_date, or 'now'::text::timestamptz.
+bool is_clock_node(Node* node) {
+  if (IsA(node, SQLValueFunction)) return exprType(node) != NAMEOID;
+  return IsA(node, CoerceViaIO) && IsA(castNode(CoerceViaIO, node)->arg, Const) &&
+         TypeCategory(exprType(node)) == TYPCATEGORY_DATETIME;
 }
 
 bool add_references(Node* node, void* references) {
@@ -64,8 +72,7 @@ bool add_references(Node* node, void* references) {
     return query_tree_walker(castNode(Query, node), add_references, references,
                              QTW_EXAMINE_RTES_BEFORE);
   }
-  if (IsA(node, SQLValueFunction) && exprType(node) != NAMEOID)
-    static_cast<References*>(references)->uses_clock = true;
+  static_cast<References*>(references)->uses_clock |= is_clock_node(node);
   check_functions_in_node(node, add_function, references);
   return expression_tree_walker(node, add_references, references);
 }

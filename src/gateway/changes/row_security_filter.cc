@@ -11,7 +11,6 @@ extern "C" {
 #include <rewrite/rewriteManip.h>
 #include <tcop/tcopprot.h>
 #include <utils/array.h>
-#include <utils/fmgroids.h>
 #include <utils/plancache.h>
 #include <utils/rls.h>
 #include <utils/snapmgr.h>
@@ -44,19 +43,6 @@ List* make_column_targets(Relation relation) {
   Const* table_id = makeConst(OIDOID, -1, InvalidOid, sizeof(Oid),
                               ObjectIdGetDatum(RelationGetRelid(relation)), false, true);
   return lappend(targets, makeTargetEntry(&table_id->xpr, TableOidAttributeNumber, nullptr, false));
-}
-
-/// Of PostgreSQL's clocks, only the transaction's can be set.
-bool use_transaction_time(Node* node, void*) {
-  if (node == nullptr) return false;
-  if (IsA(node, Query))
-    return query_tree_walker(castNode(Query, node), use_transaction_time, nullptr, 0);
-  if (IsA(node, FuncExpr)) {
-    Oid& function_id = castNode(FuncExpr, node)->funcid;
-    if (function_id == F_STATEMENT_TIMESTAMP || function_id == F_CLOCK_TIMESTAMP)
-      function_id = F_NOW;
-  }
-  return expression_tree_walker(node, use_transaction_time, nullptr);
 }
 
 /// A timestamp that is ahead of this machine's clock must not reveal a row early.
@@ -125,7 +111,6 @@ PlannedStmt* plan_row_security(Relation relation) {
       reinterpret_cast<Node*>(make_ands_explicit(table->securityQuals)), 1, 0, table,
       make_column_targets(relation), 0, REPLACEVARS_REPORT_ERROR, 0, &query->hasSubLinks);
   query->hasSubLinks = checkExprHasSubLink(query->jointree->quals);
-  use_transaction_time(query->jointree->quals, nullptr);
   PlannedStmt* plan = nullptr;
   run_at_policy_snapshot([&] { plan = pg_plan_query(query, kFilterSql, 0, nullptr); });
   return plan;

@@ -6,6 +6,7 @@
 #include "gateway/catalog/history/catalog_facts.h"
 #include "gateway/catalog/internal_objects.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/changes/policy_clock.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/user_code.h"
 #include "gateway/ddl/statement/ddl_statement.h"
@@ -37,6 +38,7 @@ void dispatch_function_execution(Oid function_id) {
   check_local_function(function_id);
   check_replaced_function(function_id);
   check_snapshot_function(function_id);
+  check_policy_clock(function_id);
   // Only for a function that will run.
   save_session_locks(function_id);
 }
@@ -60,7 +62,8 @@ bool dispatch_function_filter(Oid function_id) {
   record_function_use(function_id);
   check_snapshot_function(function_id);
   return previous_hook<needs_fmgr_hook>(function_id) || needs_function_scope(function_id) ||
-         is_suppressed_function(function_id) || may_need_query_repair(function_id);
+         is_suppressed_function(function_id) || may_need_query_repair(function_id) ||
+         may_need_policy_clock(function_id);
 }
 
 void dispatch_function_event(FmgrHookEventType event, FmgrInfo* function, Datum* state) {

@@ -5,6 +5,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/changes/change_dependencies.h"
+#include "gateway/changes/policy_clock.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/table/range_parameters.h"
 #include "gateway/ddl/table/range_partitions.h"
@@ -64,7 +65,7 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       // The earlier statements of a pipeline precede every step.
       resolve_before_planning,
       // Before any step evaluates an expression.
-      repair_query,
+      repair_query, plan_with_policy_clock,
       // The other planner hooks read their options from the context.
       plan_in_nested_context,
       // It changes the catalog, and the table that later steps plan for.

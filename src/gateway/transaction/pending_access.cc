@@ -83,7 +83,8 @@ void check_pending_policy_access(const PlannedStmt* statement) {
 
 Oid find_written_table(const PlannedStmt* statement) {
   foreach_node(RTEPermissionInfo, permission, statement->permInfos) {
-    if ((permission->requiredPerms & ACL_SELECT) != 0 && is_written(permission->relid))
+    // The table of a partition is read without any required privilege.
+    if (permission->requiredPerms != ACL_INSERT && is_written(permission->relid))
       return permission->relid;
   }
   return InvalidOid;

@@ -20,7 +20,8 @@ GRAMMAR = {
         "(SELECT id, customer, min(day) AS day, max(amount) amount FROM <table> GROUP BY 1, 2) g",
         "(SELECT DISTINCT id, customer, day, amount FROM <table>) d",
     ],
-    "rows": ["<source> WHERE customer = @key", "<source> WHERE customer = @key AND id % 7 <> 0"],
+    "rows": ["<source> WHERE customer = @key <condition>"],
+    "condition": ["", "", "AND id % 7 <> 0", "AND is_included(id)"],
     "order": ["", "ORDER BY day", "ORDER BY day DESC", "ORDER BY day > 5"],
     "choice": [
         "SELECT id FROM <rows> <order> LIMIT 1",
@@ -72,6 +73,8 @@ def tables(session, request):
     rows = [(n, n % 10, generator.randint(0, 1), generator.random(), f"c{n}") for n in range(600)]
     for name, key in TABLES.items():
         reference_tables.create_table(name, COLUMNS + key, rows, tablet_count=6)
+    session.execute("""CREATE FUNCTION is_included(int) RETURNS bool LANGUAGE plpgsql
+        AS 'BEGIN RETURN $1 % 7 <> 0; END'""")
     session.execute(f"SET nyala.distributed_query_rows = {request.param}")
     yield reference_tables
     reference_tables.drop_tables()

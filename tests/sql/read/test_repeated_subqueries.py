@@ -3,7 +3,7 @@
 import random
 
 import pytest
-from sql.reference_tables import ReferenceTables
+from sql.reference_tables import COUNT_CALL_DEFINITION, ReferenceTables
 
 KEYS = {"events": "PRIMARY KEY", "keyless_events": ""}
 # Each returns an `id` of the group, which depends on the order of tied rows.
@@ -171,3 +171,14 @@ def test_a_function_has_the_rows_of_its_caller(tables):
         """)
         query = "SELECT id FROM latest WHERE NOT is_latest(id)"
         assert tables.connection.execute(query).fetchall() == []
+
+
+@pytest.mark.parametrize("table", KEYS)
+def test_a_volatile_function_runs_only_for_the_fetched_rows(tables, table):
+    tables.connection.execute(COUNT_CALL_DEFINITION)
+    subquery = f"""SELECT (e, count_call())::text FROM {table} e
+        WHERE count_call() > 0 AND id >= n LIMIT 1"""
+    with tables.connection.transaction():
+        query = f"SELECT ({subquery}) FROM generate_series(0, 2) n"
+        assert len(tables.connection.execute(query).fetchall()) == 3
+        assert tables.connection.execute("SELECT count_call()").fetchone() == (7,)

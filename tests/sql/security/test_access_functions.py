@@ -76,3 +76,17 @@ def test_a_changed_setting_combines_no_two_states(gateway_pair, restriction):
                 f"SET LOCAL nyala.snapshot_timestamp = {function_timestamp}",
             ]
             assert run_and_roll_back(session, statements, "FETCH ALL ids") == expected
+
+
+def test_a_function_reads_no_uncommitted_member_of_a_partition(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl("""
+            DROP TABLE u; CREATE TABLE members (price int PRIMARY KEY) PARTITION BY RANGE (price);
+            CREATE TABLE u PARTITION OF members FOR VALUES FROM (0) TO (1000)
+        """)
+        create_restriction(run_ddl, "stable", "policy")
+        session = gateway_pair.open_role_session(1)
+        setting = f"SET LOCAL nyala.snapshot_timestamp = {take_timestamp(gateway_pair.owner)}"
+        run_ddl("DELETE FROM t")
+        statements = ["INSERT INTO u VALUES (111)", setting]
+        assert run_and_roll_back(session, statements, "TABLE visible") == "72000"

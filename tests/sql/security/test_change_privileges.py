@@ -344,11 +344,25 @@ def test_a_reloaded_membership_table_reveals_no_earlier_change(gateway_pair):
     [
         ("", "to_timestamp(price) > now()"),
         ("", "to_timestamp(price) > clock_timestamp()"),
+        ("", "to_timestamp(price) > 'now'::text::timestamptz"),
+        (
+            "CREATE FUNCTION is_future(int, timestamptz = now()) RETURNS bool"
+            " RETURN to_timestamp($1) > $2",
+            "is_future(price)",
+        ),
         ("", "to_timestamp(price) > (SELECT current_timestamp)"),
         (
             "CREATE FUNCTION is_future(int) RETURNS bool LANGUAGE plpgsql"
             " AS 'BEGIN RETURN to_timestamp($1) > CURRENT_TIMESTAMP; END'",
             "is_future(price)",
+        ),
+        *(
+            (f"CREATE FUNCTION is_future(int) RETURNS bool {body}", "is_future(price)")
+            for body in [
+                "RETURN to_timestamp($1) > clock_timestamp()",
+                "LANGUAGE sql AS 'SELECT to_timestamp($1) > statement_timestamp()'",
+                "LANGUAGE plpgsql AS 'BEGIN RETURN to_timestamp($1) > clock_timestamp(); END'",
+            ]
         ),
     ],
 )
@@ -369,6 +383,21 @@ def test_the_clock_hides_and_shows_rows(gateway_pair, setup, condition):
             assert read_changes(session, 0, since) == [("upsert", 1, 0)]
             assert read_changes(session, since, until) == [("delete", 1, 0), ("upsert", 2, 0)]
             assert session.execute("SELECT now()").fetchone() == start_time
+
+
+def test_a_policy_changes_no_clock_outside_the_scan(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"""
+            CREATE FUNCTION has_one_clock() RETURNS bool LANGUAGE plpgsql
+                AS 'BEGIN RETURN clock_timestamp() = now(); END';
+            {ENABLE_POLICIES} CREATE POLICY p ON t USING (has_one_clock())
+        """)
+        session = gateway_pair.open_role_session(1)
+        with session.transaction():
+            assert read_changes(session, 0, take_timestamp(session)) == [("upsert", 1, 11)]
+            assert try_statement(session, "SELECT has_one_clock()") == [(False,)]
+        run_ddl("ALTER POLICY p ON t USING (timeofday() <> '')")
+        assert read_changes(session, 0, take_timestamp(session)) == "0A000"
 
 
 def test_a_table_that_no_policy_of_the_role_reads_fails_no_scan(gateway_pair):

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 #include "gateway/postgres/column_types.h"
 #include "gateway/read/distributed/query_node.h"
@@ -408,6 +409,38 @@ Plan* sort_scan(const PlannedStmt& statement, CustomScan& scan, OrderUse use) {
   return sort_by_key(scan, keys);
 }
 
+/// Makes the Vars of `node` refer to the outputs `columns` of an outer child, and adds missing
+/// ones.
+Node* move_columns_to_input(Node* node, void* columns) {
+  if (node == nullptr) return nullptr;
+  if (!IsA(node, Var)) return expression_tree_mutator(node, move_columns_to_input, columns);
+  List*& outputs = *static_cast<List**>(columns);
+  TargetEntry* output = tlist_member(reinterpret_cast<Expr*>(node), outputs);
+  if (output == nullptr) {
+    const auto number = static_cast<AttrNumber>(list_length(outputs) + 1);
+    output = makeTargetEntry(reinterpret_cast<Expr*>(node), number, nullptr, false);
+    outputs = lappend(outputs, output);
+  }
+  return reinterpret_cast<Node*>(makeVarFromTargetEntry(OUTER_VAR, output));
+}
+
+/// Evaluates the conditions and outputs of `scan` after the Sort, and so only for the rows that are
+/// fetched. A Result has no conditions, so this is a join with one row.
+Plan* sort_before_expressions(const PlannedStmt& statement, CustomScan& scan) {
+  Plan& input = scan.scan.plan;
+  Plan& join = makeNode(NestLoop)->join.plan;
+  initialize_parent_node(join, &input);
+  List* columns = NIL;
+  for (List* Plan::* field : {&Plan::targetlist, &Plan::qual}) {
+    Node* expressions = reinterpret_cast<Node*>(std::exchange(input.*field, NIL));
+    join.*field = castNode(List, move_columns_to_input(expressions, static_cast<void*>(&columns)));
+  }
+  input.targetlist = columns;
+  join.lefttree = sort_scan(statement, scan, OrderUse::kIndirect);
+  join.righttree = reinterpret_cast<Plan*>(newNode(sizeof(::Result), T_Result));
+  return &join;
+}
+
 Plan* sort_inputs(const PlannedStmt& statement, Plan* plan, OrderUse use) {
   const bool is_dependent = depends_on_input_order(plan);
   if (is_custom_node(plan, kAggregateScanMethods)) {
@@ -426,6 +459,11 @@ Plan* sort_inputs(const PlannedStmt& statement, Plan* plan, OrderUse use) {
   }
   if (use != OrderUse::kNone && is_sortable_scan(plan)) {
     return sort_scan(statement, *castNode(CustomScan, plan), use);
+  }
+  // The default volatility of a user's function says nothing about its result.
+  if (use != OrderUse::kNone && is_custom_node(plan, kRowScanMethods) &&
+      calls_reading_function(reinterpret_cast<Node*>(list_expressions(plan)), nullptr)) {
+    return sort_before_expressions(statement, *castNode(CustomScan, plan));
   }
   if (use != OrderUse::kNone && IsA(plan, Sort) && plan->initPlan == NIL &&
       is_sortable_scan(plan->lefttree)) {
