@@ -52,6 +52,12 @@ RemovedWriteLookup::RemovedWriteLookup(Context& context, const PendingWrite& wri
   auto on_response = [this](Result<pb::GetRemovedProducerResponse> response) {
     if (!response) return finish_lookup(std::unexpected(response.error()));
     removed_ = *std::move(response);
+    // The masters report that maximum only as long as records are lost.
+    const TableId table_id = write_.submission->routes->table->id;
+    uint64_t& known_sequence =
+        write_.submission->session->removed_writes[table_id].highest_sequence;
+    if (known_sequence == UINT64_MAX && !removed_.is_incomplete())
+      known_sequence = removed_.highest_sequence();
     ask_next_tablet();
   };
   context.master.send_call(kGetRemovedProducerMethod, request, kCallTimeout,

@@ -945,8 +945,7 @@ void Catalog::record_membership(const pb::TabletRecord& update) {
   }
   // The consumers may have read writes that the restart from a survivor has discarded.
   if (const auto table = tables_.find({tablet.table_id()});
-      table != tables_.end() && update.recovery_epoch() > tablet.recovery_epoch() &&
-      is_feature_enabled(Feature::kInvalidatedConsumers)) {
+      table != tables_.end() && update.recovery_epoch() > tablet.recovery_epoch()) {
     invalidate_consumers(table->second);
   }
   tablet.set_recovery_epoch(update.recovery_epoch());
@@ -1038,7 +1037,7 @@ void Catalog::record_recovery(uint64_t skipped_id_count) {
   for (auto& [table_id, table] : tables_) {
     reserve_lost_versions(table);
     // The lost changes may have opened batches, whose ends no later batch may skip.
-    if (is_feature_enabled(Feature::kInvalidatedConsumers)) invalidate_consumers(table);
+    invalidate_consumers(table);
     for (pb::RangeRecord& range : *table.mutable_ranges()) {
       range.set_may_have_lost_placement(!range.has_initial_table_index());
     }

@@ -95,6 +95,8 @@ class RecoveryPlanner {
   }
 
   void plan_tablet(const pb::TabletRecord& tablet) {
+    // No DDL waits for it.
+    if (!tablet.keeper_ids().empty()) return;
     const ServerList voters = load_.list_voters(tablet.membership());
     const size_t failed_count = std::ranges::count_if(voters, &ServerLoad::has_failed);
     const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});

@@ -261,13 +261,19 @@ TEST_P(FailedReplicaRecordsTest, are_given_up_only_by_a_recovery) {
   EXPECT_EQ(write_batches({make_increments(0, 1)}, {.sequence = 1}).outcomes,
             std::vector{RowOutcome::kUnknown});
   // The range that was not removed has lost no records.
-  session_ = client_->create_session({2});
+  auto blocked_session = std::exchange(session_, client_->create_session({2}));
   EXPECT_FALSE(write_batches({make_increments(1, 2)}, {.sequence = 1}).error);
   EXPECT_EQ(read_counts(), make_counts(1, 2, 1));
   pb::RecoverTabletsRequest request;
   request.set_accepts_resends(true);
   check_ok(client_->get_master_client().run_call(kRecoverTabletsMethod, request, 1min));
-  send_sequences(false);
+  session_ = std::move(blocked_session);
+  for (uint64_t sequence = 1; sequence <= kSequenceCount; ++sequence) {
+    const WriteResult result = write_batches({make_increments(0, 1)}, {.sequence = sequence});
+    EXPECT_FALSE(result.error || result.was_already_delivered);
+    // Only the first write needs the masters.
+    for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(true);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(ReplicationFactors, FailedReplicaRecordsTest, testing::Values(1, 3));

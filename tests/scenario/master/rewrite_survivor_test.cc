@@ -59,6 +59,7 @@ TEST_F(RewriteSurvivorTest, a_recovery_turns_its_tablets_into_a_table) {
   run_for(5min);
   const pb::RecoverTabletsResponse response = run_tablet_recovery();
   ASSERT_EQ(response.former_tables_size(), 1);
+  EXPECT_EQ(response.tablets_size(), 1);
   restart_master();
   run_for(10s);
   drop_table();

@@ -16,6 +16,8 @@
 | Producers register with the masters before they write | Their writes would stop with the masters, and the catalog would grow with every producer |
 | Heartbeats report the producers | The last ones would be missing |
 
+A review found that a session which had been blocked then asked the masters before every write. Its first lookup after the block now ends that.
+
 **What remains.** A restart from a survivor discards writes with their records, so their resends apply, once. Recovered masters lack the records of the truncations that they have missed.
 
 **Cost.** New client IDs are blocked in that range too. Clients of 0.5.0 may be blocked in the whole table. It needs cluster version 6.
