@@ -32,7 +32,7 @@ constexpr char kDefaultSql[] = R"sql(
     ELSE pg_catalog.pg_get_expr($1, $2, $3) END)sql";
 
 struct Substitution {
-  const List* arguments = NIL;
+  List* arguments = NIL;
   int query_depth = 0;
 };
 
@@ -48,12 +48,13 @@ Node* substitute_arguments(Node* node, void* context) {
   if (!IsA(node, Query)) return expression_tree_mutator(node, substitute_arguments, context);
   Substitution nested{substitution.arguments, substitution.query_depth + 1};
   Query* query = query_tree_mutator(castNode(Query, node), substitute_arguments, &nested, 0);
+  query->hasSubLinks = checkExprHasSubLink(reinterpret_cast<Node*>(substitution.arguments));
   foreach_node(RTEPermissionInfo, permission, query->rteperminfos) permission->checkAsUser =
       BOOTSTRAP_SUPERUSERID;
   return reinterpret_cast<Node*>(query);
 }
 
-Node* make_default_expression(const List* arguments) {
+Node* make_default_expression(List* arguments) {
   constexpr std::array<Oid, 4> kTypes = {PG_NODE_TREEOID, OIDOID, BOOLOID, INT2OID};
   RawStmt* statement = linitial_node(RawStmt, raw_parser(kDefaultSql, RAW_PARSE_DEFAULT));
   ParseState* parser = make_parsestate(nullptr);

@@ -1,7 +1,5 @@
 #include "gateway/catalog/partition_views.h"
 
-#include <utility>
-
 #include "gateway/catalog/range_column.h"
 #include "gateway/catalog/user_types.h"
 #include "gateway/postgres/error_bridge.h"
@@ -70,20 +68,18 @@ List* list_partitions(Oid table_id) {
   return view_ids;
 }
 
-void lock_relations_together(const List* relation_ids) {
-  if (relation_ids == NIL) return;
-  for (Oid awaited_id = linitial_oid(relation_ids); OidIsValid(awaited_id);) {
-    LockRelationOid(awaited_id, AccessExclusiveLock);
-    List* locked_ids = lappend_oid(NIL, std::exchange(awaited_id, InvalidOid));
-    foreach_oid(id, relation_ids) {
-      if (!ConditionalLockRelationOid(id, AccessExclusiveLock)) {
-        awaited_id = id;
-        break;
-      }
-      locked_ids = lappend_oid(locked_ids, id);
+void lock_tables_and_partitions(const List* table_ids, const List* view_ids) {
+  foreach_oid(table_id, table_ids) LockRelationOid(table_id, AccessExclusiveLock);
+  List* locked_ids = list_copy(table_ids);
+  foreach_oid(view_id, view_ids) {
+    if (ConditionalLockRelationOid(view_id, AccessExclusiveLock)) {
+      locked_ids = lappend_oid(locked_ids, view_id);
+      continue;
     }
-    if (!OidIsValid(awaited_id)) return;
+    // A query of that partition is waiting for its table. Repeating the attempt could starve.
     foreach_oid(id, locked_ids) UnlockRelationOid(id, AccessExclusiveLock);
+    foreach_oid(id, list_concat_copy(view_ids, table_ids)) LockRelationOid(id, AccessExclusiveLock);
+    return;
   }
 }
 

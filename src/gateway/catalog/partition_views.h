@@ -13,9 +13,9 @@ void set_partition_parent(Oid view_id, Oid table_id);
 /// Returns the OIDs of the partitions of a table, in ascending order.
 List* list_partitions(Oid table_id);
 
-/// Takes exclusive locks on `relation_ids`, and holds none of the new ones while it waits for
-/// another. Other sessions lock a table and its partitions in either order.
-void lock_relations_together(const List* relation_ids);
+/// Takes exclusive locks, first on the tables. Other sessions use either order, so this starts
+/// again with the partitions if one of those is then in use.
+void lock_tables_and_partitions(const List* table_ids, const List* view_ids);
 
 /// Returns a list with the WithCheckOption that the rows of `partition` satisfy, or NIL if it has
 /// no bounds. Range table entry 1 is the parent.

@@ -2,6 +2,7 @@
 
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from threading import Event, Semaphore
 
 import pytest
 from cluster_control import wait_until
@@ -281,6 +282,34 @@ def test_change_of_a_partition_waits_for_a_user_of_its_table(gateway_pair, state
         future.result()
 
 
+@pytest.mark.parametrize("statement", ["ALTER TABLE events ADD extra int", "DROP TABLE late"])
+def test_change_of_a_partition_ends_under_load(gateway_pair, statement):
+    gateway_pair.owner.execute(f"{EVENTS_SQL}; GRANT SELECT ON events, late TO {gateway_pair.name}")
+    queries = [f"SELECT pg_sleep(0.0{length}) FROM events LIMIT 1" for length in range(50, 99, 8)]
+    queries.append("SELECT FROM late")
+    sessions = [gateway_pair.open_role_session(0) for _ in queries]
+    finished_queries, stop_event = Semaphore(0), Event()
+
+    def repeat_query(session, query):
+        while not stop_event.is_set():
+            try_statement(session, query)
+            finished_queries.release()
+
+    with ThreadPoolExecutor(len(queries)) as executor:
+        futures = [
+            executor.submit(repeat_query, *pair) for pair in zip(sessions, queries, strict=True)
+        ]
+        try:
+            for _ in range(50):
+                assert finished_queries.acquire(timeout=120)
+            gateway_pair.owner.execute("SET statement_timeout = '120s'")
+            gateway_pair.owner.execute(statement)
+        finally:
+            stop_event.set()
+    for future in futures:
+        future.result()
+
+
 def test_dropped_column_cascades_to_the_views_of_a_partition(gateway_pair):
     owner = gateway_pair.owner
     owner.execute("""
@@ -314,6 +343,9 @@ def test_catalogs_show_the_defaults_of_the_table(cluster, session, schema_name):
     defaults = ["nextval('t_id_seq'::regclass)", None, "'changed'::text", None, None]
     for name in "t", "part":
         assert [text for (text,) in session.execute(query, [name])] == defaults
+    query = """SELECT pg_get_expr(adbin, (SELECT adrelid), (SELECT true)) FROM pg_attrdef
+        WHERE (adrelid, adnum) IN (('t'::regclass, 4), ('part'::regclass, 3))"""
+    assert session.execute(query).fetchall() == [("'changed'::text",)] * 2
     description = run_program("psql", cluster.get_dsn(), "-c", rf"\d {schema_name}.part")
     assert "'changed'::text" in description
     assert "DEFAULT" not in description

@@ -182,7 +182,7 @@ List* lock_partitions(const RangeVar* table_name) {
       return NIL;
     }
     List* view_ids = list_partitions(table_id);
-    if (view_ids != NIL) lock_relations_together(lappend_oid(list_copy(view_ids), table_id));
+    if (view_ids != NIL) lock_tables_and_partitions(lappend_oid(NIL, table_id), view_ids);
     return view_ids;
   });
 }
@@ -266,13 +266,14 @@ Oid find_named_partition_parent(const RangeVar* name) {
 }
 
 void lock_owned_partitions(const List* view_ids) {
-  List* relation_ids = NIL;
+  List* table_ids = NIL;
+  List* owned_ids = NIL;
   foreach_oid(view_id, view_ids) {
     if (!object_ownercheck(RelationRelationId, view_id, GetUserId())) continue;
-    relation_ids = list_append_unique_oid(relation_ids, find_partition_parent(view_id));
-    relation_ids = lappend_oid(relation_ids, view_id);
+    table_ids = list_append_unique_oid(table_ids, find_partition_parent(view_id));
+    owned_ids = lappend_oid(owned_ids, view_id);
   }
-  lock_relations_together(relation_ids);
+  lock_tables_and_partitions(table_ids, owned_ids);
 }
 
 std::string get_name_sql(const RangeVar* name) {
