@@ -192,6 +192,22 @@ Timestamp check_write_catalog() {
   return std::max(applied_time, commit_time);
 }
 
+void check_unapplied_ddl() {
+  const uint64_t last_position = fetch_last_position();
+  const auto deadline = std::chrono::steady_clock::now() + kMaxWait;
+  while (last_position != UINT64_MAX && get_shared_state().applied_position < last_position &&
+         std::chrono::steady_clock::now() < deadline) {
+    if (pg_call(is_blocking_catalog_worker)) {
+      mark_plan_stale();
+      throw_concurrent_ddl("The definition of a written table has changed.");
+    }
+    pg_call([] {
+      pg_usleep(kPollMicroseconds);
+      CHECK_FOR_INTERRUPTS();
+    });
+  }
+}
+
 bool has_stale_plan() { return get_uses().is_plan_stale; }
 
 void mark_plan_stale() { get_uses().is_plan_stale = true; }

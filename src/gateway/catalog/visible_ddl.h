@@ -32,6 +32,9 @@ void check_read_catalog(Timestamp snapshot);
 /// The same for the statements that have written in this transaction. Returns the value for
 /// CommitOptions::applied_catalog_time.
 Timestamp check_write_catalog();
+/// Call it before a write reports that a table lacks a column or a range. Throws SQLSTATE 40001 if
+/// the gateway has yet to apply DDL that needs one of the backend's locks.
+void check_unapplied_ddl();
 /// True if the last of these checks has failed, and new plans would pass it. Raises no error.
 bool has_stale_plan();
 /// Makes has_stale_plan true until the next check. Raises no error.

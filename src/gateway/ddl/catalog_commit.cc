@@ -94,7 +94,7 @@ bool releases_reused_name(const pb::ChangeCatalogRequest& request, const pb::Tab
 }
 
 /// True if a write that has waited for the lock of the removal `change` can succeed after the
-/// commit, so that PostgreSQL would keep its rows.
+/// commit under the same name, so that PostgreSQL would keep its rows.
 bool is_replacing_removal(const pb::ChangeCatalogRequest& request, const pb::TableChange& change,
                           Oid relation_id) {
   if (change.has_truncate_table()) return true;
@@ -274,10 +274,13 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
   const Timestamp read_time =
       std::min({times.locked_time, times.removal_time, get_redirection_time(relation_id)});
   if (keeps_rows(state_->request, relation_ids_, relation_id)) return read_time;
-  Timestamp lock_time =
-      get_writer_locks().get_lock_time(relation_id, get_changed_tablets(relation_id, change).range);
-  if (lock_time != kMaxTimestamp && !is_replacing_removal(state_->request, change, relation_id))
+  const TableTablets tablets = get_changed_tablets(relation_id, change);
+  Timestamp lock_time = get_writer_locks().get_lock_time(relation_id, tablets.range);
+  // Tablets that do not answer must be removable.
+  if (lock_time != kMaxTimestamp && !get_transaction().get_reservation().has_reserved(tablets) &&
+      !is_replacing_removal(state_->request, change, relation_id)) {
     lock_time = kMaxTimestamp;
+  }
   // A copy counts even before the lock, because LOCK TABLE cannot precede it.
   return std::min({read_time, times.copy_time, lock_time});
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "common/version_gate.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/postgres/backend_activity.h"
@@ -89,8 +90,13 @@ pb::QueueDdlResponse send_request(const pb::QueueDdlRequest& request, Duration t
 
 }  // namespace
 
+bool is_ddl_queue_enabled() {
+  const MasterClient& masters = get_backend_client().get_async_client().get_master_client();
+  return masters.get_version_gate().are_all_features_enabled();
+}
+
 bool try_claim_ddl(uint64_t claim_id, bool changes_only_tablets) {
-  if (!AmRegularBackendProcess()) return true;
+  if (!AmRegularBackendProcess() || !is_ddl_queue_enabled()) return true;
   pb::QueueDdlRequest request = make_request(claim_id, MyProc);
   request.set_changes_only_tablets(changes_only_tablets);
   if (send_request(request, kMasterTimeout).must_wait()) return false;
@@ -100,6 +106,10 @@ bool try_claim_ddl(uint64_t claim_id, bool changes_only_tablets) {
   claim.holder = MyProc;
   claim.claim_id = claim_id;
   return true;
+}
+
+void withdraw_ddl_claim(uint64_t claim_id) {
+  send_request(make_request(claim_id, nullptr), kRenewalTimeout);
 }
 
 bool has_ddl_claim() { return get_claim().holder == MyProc; }

@@ -1,6 +1,6 @@
 // The gateway's side of master/gateway/ddl_queue.h. The session that holds the gateway's DDL lock
 // publishes its claim, and the replay watchdog renews that while the session works. Without an
-// answer from the masters, as from those of version 0.5.0, a transaction does not wait.
+// answer from the masters, a transaction does not wait.
 // Requires C++ mode unless stated.
 #pragma once
 
@@ -9,9 +9,14 @@
 
 namespace nyala {
 
+/// False until an upgrade is finalized, because older masters lack the queue, and until this
+/// backend has had a response from the cluster.
+bool is_ddl_queue_enabled();
 /// Asks whether the transaction `claim_id` may begin, and if so publishes its claim. Requires the
 /// DDL lock, which the caller must release before it waits and asks again.
 bool try_claim_ddl(uint64_t claim_id, bool changes_only_tablets);
+/// Withdraws a claim that still waits. Raises no error.
+void withdraw_ddl_claim(uint64_t claim_id);
 /// True if the published claim is this session's.
 bool has_ddl_claim();
 /// Declares that the transaction of the published claim changes definitions.

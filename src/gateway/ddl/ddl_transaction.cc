@@ -2,6 +2,8 @@
 
 #include "gateway/ddl/ddl_transaction.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <optional>
 #include <vector>
@@ -206,11 +208,13 @@ class RecordedDdl final : public PendingDdl {
   }
   DdlCommit prepare_commit() override {
     std::vector<LoggedStatement>& statements = get_ddl().statements.elements;
-    // After TRUNCATE and setval, the sequence's lock fails an open INSERT that has an old value.
+    // After TRUNCATE or a locked read, and setval, the sequence's lock fails an open INSERT that
+    // has an old value.
+    const bool has_locked_read = !list_locked_reads().empty();
     const bool changes_only_rules = std::ranges::all_of(
         get_ddl().changes.elements, &pb::TableChange::has_set_sql_rules, &PendingChange::change);
     for (LoggedStatement& statement : statements) {
-      statement.is_nonblocking_restart &= changes_only_rules;
+      statement.is_nonblocking_restart &= changes_only_rules && !has_locked_read;
     }
     const uint64_t request_id = generate_request_id();
     claim_ddl_commit(request_id);
@@ -289,12 +293,19 @@ void begin_ddl(bool changes_only_tablets) {
   get_ddl().has_started = true;
   if (!changes_only_tablets) widen_ddl_claim();
   if (has_pending_ddl()) return;
+  // The response has the cluster version.
+  if (!is_ddl_queue_enabled()) fetch_last_position();
   const uint64_t claim_id = generate_request_id();
+  bool is_queued = false;
+  const absl::Cleanup leave_queue = [&] {
+    if (is_queued) withdraw_ddl_claim(claim_id);
+  };
   const auto start_time = std::chrono::steady_clock::now();
   while (true) {
     wait_with_priority(acquire_ddl_lock);
     if (!has_ddl_claim()) {
-      if (!try_claim_ddl(claim_id, changes_only_tablets)) {
+      is_queued = !try_claim_ddl(claim_id, changes_only_tablets);
+      if (is_queued) {
         unlock_catalog();
         wait_in_ddl_queue(start_time);
         continue;
@@ -335,6 +346,12 @@ void record_table_change(Oid relation_id, const std::string& table_name, pb::Tab
   if (!change.has_add_range()) record_table_lock(tablets, is_removal_or_rename);
   if (is_removal) record_row_removal(tablets);
   if (is_removal_or_rename) get_writer_locks().add_table_lock(tablets);
+  if (change.has_drop_column())
+    get_writer_locks().add_column_lock(tablets, change.drop_column(), "");
+  if (change.has_rename_column()) {
+    get_writer_locks().add_column_lock(tablets, change.rename_column().name(),
+                                       change.rename_column().new_name());
+  }
   get_ddl().changes.append_element({relation_id, std::move(change)});
 }
 

@@ -14,12 +14,17 @@
 #include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/request_boundary.h"
 
+extern "C" {
+#include <utils/lsyscache.h>
+}
+
 namespace nyala {
 namespace {
 
 constexpr Duration kMaxTimestampWait = std::chrono::seconds(5);
-/// After each statement, only so many of the last locks of views are tested for a redirection.
-constexpr size_t kMaxTestedViewCount = 16;
+/// After each statement, only so many of the last locks of views and columns are tested for a
+/// redirection.
+constexpr size_t kMaxTestedNameCount = 16;
 
 /// False if the client learns of the statement's end only after the commit. Any write may then
 /// count as an earlier one.
@@ -46,10 +51,32 @@ std::optional<Timestamp> fetch_lock_time(const TableHandle& table) {
 
 }  // namespace
 
+bool WriterLocks::Lock::is_redirected() const {
+  if (column_name.empty()) return has_redirected_name(locked_id, tablets.relation_id);
+  const AttrNumber number = pg_call([&] { return get_attnum(locked_id, column_name.c_str()); });
+  return number != InvalidAttrNumber && number != column_number;
+}
+
+bool WriterLocks::Lock::is_name_in_use() const {
+  if (column_name.empty()) return is_committed_name_in_use(locked_id);
+  return pg_call([&] { return get_attnum(locked_id, column_name.c_str()); }) != InvalidAttrNumber;
+}
+
 void WriterLocks::add_table_lock(const TableTablets& tablets) {
   // The rename of a schema does not lock its tables.
   if (tablets.table_id && can_precede_writes() && is_locked_against_writes(tablets.relation_id))
     locks_.push_back({.locked_id = tablets.relation_id, .tablets = tablets});
+}
+
+void WriterLocks::add_column_lock(const TableTablets& tablets, std::string name,
+                                  const std::string& new_name) {
+  if (!tablets.table_id || !can_precede_writes()) return;
+  const AttrNumber number =
+      pg_call([&] { return get_attnum(tablets.relation_id, new_name.c_str()); });
+  locks_.push_back({.locked_id = tablets.relation_id,
+                    .tablets = tablets,
+                    .column_name = std::move(name),
+                    .column_number = number});
 }
 
 void WriterLocks::add_view_lock(Oid view_id) {
@@ -78,20 +105,21 @@ void WriterLocks::exclude_writers() {
   }
 }
 
-// Unlike a table's lock, that of a view does not exclude the direct writers of its table. So they
-// wait only if the view is switched, or for the next statement, which may switch it.
+// The lock of a view does not exclude the direct writers of its table, and the rename of a column
+// must not stop ingest. So writers wait only if the name is reused, or for the next statement,
+// which may reuse it.
 void WriterLocks::reserve_locked_tablets() const {
   std::vector<TableTablets> tablets;
   std::vector<TableTablets> provisional_tablets;
-  size_t tested_view_count = 0;
+  size_t tested_name_count = 0;
   for (const Lock& lock : locks_ | std::views::reverse) {
-    if (!lock.is_view()) {
+    if (lock.is_unconditional()) {
       if (!lock.time) tablets.push_back(lock.tablets);
-    } else if (++tested_view_count > kMaxTestedViewCount) {
+    } else if (++tested_name_count > kMaxTestedNameCount) {
       continue;
-    } else if (has_redirected_name(lock.locked_id, lock.tablets.relation_id)) {
+    } else if (lock.is_redirected()) {
       tablets.push_back(lock.tablets);
-    } else if (!lock.time && !lock.is_partition && !is_committed_name_in_use(lock.locked_id)) {
+    } else if (!lock.time && !lock.is_partition && !lock.is_name_in_use()) {
       provisional_tablets.push_back(lock.tablets);
     }
   }
@@ -117,10 +145,11 @@ std::map<Oid, Timestamp> WriterLocks::list_redirected_tables() const {
   std::map<Oid, Timestamp> times;
   for (const Lock& lock : locks_) {
     const Oid relation_id = lock.tablets.relation_id;
-    if (lock.time && !lock.tablets.range && !times.contains(relation_id) &&
-        has_redirected_name(lock.locked_id, relation_id)) {
-      times.emplace(relation_id, *lock.time);
-    }
+    if (!lock.time || lock.tablets.range || times.contains(relation_id)) continue;
+    // A column must be removable without the tablets.
+    const bool removes_values = !lock.column_name.empty() && lock.is_unconditional() &&
+                                get_transaction().get_reservation().has_reserved(lock.tablets);
+    if (removes_values || lock.is_redirected()) times.emplace(relation_id, *lock.time);
   }
   return times;
 }

@@ -1,5 +1,6 @@
 // The locks of the current transaction after which a writer that PostgreSQL has made wait would
-// reach other tablets: because the transaction removes them, or gives their name to another table.
+// reach other storage: because the transaction removes tablets or a column, or gives their name to
+// another table or column.
 //
 // Such tablets must be unchanged from the end of the locking statement until the commit. Their
 // writers wait meanwhile, as far as TableReservation can make them. Requires C++ mode.
@@ -7,6 +8,7 @@
 
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "gateway/transaction/table_reservation.h"
@@ -17,6 +19,8 @@ class WriterLocks {
  public:
   /// For a statement that renames a table, or removes `tablets`.
   void add_table_lock(const TableTablets& tablets);
+  /// For one that renames the column `name` to `new_name`, or drops it if that is empty.
+  void add_column_lock(const TableTablets& tablets, std::string name, const std::string& new_name);
   /// For one that replaces, renames or drops the relation. Ignores all but updatable views.
   void add_view_lock(Oid view_id);
   /// Call it before a statement with DDL returns.
@@ -27,17 +31,25 @@ class WriterLocks {
   /// Returns the time of the first lock that has excluded the writers of a table, or those of its
   /// `range`, or kMaxTimestamp.
   Timestamp get_lock_time(Oid relation_id, const std::optional<KeyRange>& range) const;
-  /// Returns the tables of which a locked name now leads to another table, each with the time of
-  /// the first such lock.
+  /// Returns the tables of which a locked name now leads to another table or column, or that have
+  /// lost a column, each with the time of the first such lock.
   std::map<Oid, Timestamp> list_redirected_tables() const;
 
  private:
   struct Lock {
-    bool is_view() const { return locked_id != tablets.relation_id; }
+    /// True if it concerns all writers of the tablets, whatever becomes of a name.
+    bool is_unconditional() const {
+      return locked_id == tablets.relation_id && column_number == InvalidAttrNumber;
+    }
+    bool is_redirected() const;
+    bool is_name_in_use() const;
 
     /// The table or a view of it.
     Oid locked_id = InvalidOid;
     TableTablets tablets;
+    /// Of a column: its former name, and its number unless it is dropped.
+    std::string column_name;
+    AttrNumber column_number = InvalidAttrNumber;
     /// Such a view excludes only the writers of its range.
     bool is_partition = false;
     SubTransactionId subtransaction_id = GetCurrentSubTransactionId();

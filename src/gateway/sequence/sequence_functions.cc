@@ -22,6 +22,7 @@ extern "C" {
 #include <funcapi.h>
 #include <nodes/supportnodes.h>
 #include <parser/parse_coerce.h>
+#include <storage/lmgr.h>
 #include <utils/acl.h>
 #include <utils/fmgrprotos.h>
 }
@@ -273,6 +274,12 @@ Datum nyala_setval(PG_FUNCTION_ARGS) {
   const Oid sequence_id = PG_GETARG_OID(0);
   const int64_t value = PG_GETARG_INT64(1);
   const bool has_flag = PG_NARGS() == 3;
+  // The plan of a retried statement does not lock the sequence.
+  LockRelationOid(sequence_id, AccessShareLock);
+  if (get_rel_relkind(sequence_id) == '\0') {
+    ereport(ERROR, errcode(ERRCODE_UNDEFINED_TABLE),
+            errmsg("relation with OID %u does not exist", sequence_id));
+  }
   if (!is_permanent_sequence(sequence_id)) {
     record_temporary_change(sequence_id);
     SavedSequenceValues* saved = find_saved_values();

@@ -43,6 +43,8 @@ constexpr Duration kTableReservationDuration = 1h;
 constexpr Duration kMarkReservationDuration = 24h;
 /// For tablets that do not answer. A table must be removable without them.
 constexpr Duration kMaxReservationWait = 5s;
+/// Only the younger of two transactions with reservations waits, so only that one fails.
+constexpr Duration kDeadlockTimeout = 3s;
 /// As long as an idle transaction can delay the DDL of another gateway.
 constexpr Duration kMaxIdleReservationDuration = 3s;
 /// So many absence checks are renewed and sent within milliseconds.
@@ -130,11 +132,28 @@ bool is_stale_route(const Result<CommitResult>& result) {
                      result.error().code == ErrorCode::kNotFound);
 }
 
+Duration get_lock_timeout() {
+  return LockTimeout > 0 ? std::chrono::milliseconds(LockTimeout) : Duration::max();
+}
+
+/// True if a transaction whose reservation this one waits for may wait for this one's reservation,
+/// or for its DDL.
+bool can_deadlock() {
+  return get_transaction().has_reserved_tables() || get_transaction().get_ddl().has_changes();
+}
+
+/// Returns how long a write waits for a table that another transaction has reserved.
+Duration get_table_wait() {
+  return std::min(get_lock_timeout(), can_deadlock() ? kDeadlockTimeout : Duration::max());
+}
+
 CommitResult get_commit_result(Result<CommitResult> result) {
   if (result) return *std::move(result);
   if (result.error().code != ErrorCode::kOutcomeUnknown) {
     const Error error = explain_commit_timeout(result.error());
     if (!is_table_lock_error(error)) throw_error(error);
+    if (get_table_wait() < get_lock_timeout())
+      throw_concurrent_ddl("Another transaction with DDL has locked a written table.");
     throw SqlError{
         .sqlstate = ERRCODE_LOCK_NOT_AVAILABLE,
         .message = "could not obtain a lock on a written table in time",
@@ -146,18 +165,6 @@ CommitResult get_commit_result(Result<CommitResult> result) {
                  .message = "outcome unknown: the transaction commits entirely or not at all",
                  .detail = format_as(result.error()),
                  .hint = "Repeating an upsert is safe; repeating an increment is not."};
-}
-
-Duration get_lock_timeout() {
-  return LockTimeout > 0 ? std::chrono::milliseconds(LockTimeout) : Duration::max();
-}
-
-/// Returns how long a write waits for a table that another transaction has reserved.
-Duration get_table_wait() {
-  // Nothing detects the deadlock of two transactions that have reserved each other's tables.
-  return get_transaction().has_reserved_tables() || get_transaction().get_ddl().has_changes()
-             ? std::min(get_commit_timeout(), get_lock_timeout())
-             : get_lock_timeout();
 }
 
 Duration get_reservation_duration(Duration attempt_duration) {
@@ -273,6 +280,8 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
         pg_call([] { CHECK_FOR_INTERRUPTS(); });
         result.error().code = ErrorCode::kTimedOut;
       }
+      if (is_stale_route(result) && get_transaction().get_single_write() != nullptr)
+        check_unapplied_ddl();
       return get_commit_result(std::move(result));
     }
     get_cluster_transaction().clear_writes();

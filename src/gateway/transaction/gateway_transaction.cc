@@ -91,16 +91,14 @@ void GatewayTransaction::require_retry(Relation relation, std::string_view key) 
 }
 
 void GatewayTransaction::release_tables() {
-  if (!reservation_.is_empty() && reservation_.discard_subtransaction(TopSubTransactionId))
-    release_reserved_keys();
+  reservation_.discard_subtransaction(TopSubTransactionId);
 }
 
 void GatewayTransaction::release_abandoned_keys(SubTransactionId subtransaction_id) {
-  const bool has_reserved_tables = !reservation_.is_empty();
-  if (!reservation_.discard_subtransaction(subtransaction_id)) return;
-  has_reserved_keys_ |= has_reserved_tables;
-  // The next attempt needs the reservation of this one.
-  if (!is_attempt_running_ && std::exchange(has_reserved_keys_, false)) release_reserved_keys();
+  reservation_.discard_subtransaction(subtransaction_id);
+  // The next attempt needs the keys that this one has reserved.
+  if (reservation_.is_empty() && !is_attempt_running_ && std::exchange(has_reserved_keys_, false))
+    release_reserved_keys();
 }
 
 void GatewayTransaction::reserve_conflicting_keys() {

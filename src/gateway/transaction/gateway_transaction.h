@@ -132,7 +132,7 @@ class GatewayTransaction {
 
  private:
   void reserve_conflicting_keys();
-  /// Releases the reserved keys, unless a table was reserved before the subtransaction.
+  /// Releases the tables that the subtransaction has reserved, and the keys of a last attempt.
   void release_abandoned_keys(SubTransactionId subtransaction_id);
   /// Returns nothing unless the transaction is retriable.
   std::optional<Duration> get_attempt_duration() const;

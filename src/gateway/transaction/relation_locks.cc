@@ -173,6 +173,14 @@ bool is_locked_against_writes(Oid relation_id) {
   return pg_call([&] { return CheckRelationOidLockedByMe(relation_id, ShareLock, true); });
 }
 
+bool has_local_writer(Oid relation_id) {
+  LOCKTAG tag;
+  SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_id);
+  int holder_count = 0;
+  pg_call([&] { GetLockConflicts(&tag, ShareLock, &holder_count); });
+  return holder_count != 0;
+}
+
 bool has_locked_write_path(Oid table_id) {
   if (is_locked_against_writes(table_id)) return true;
   if (!get_transaction().get_ddl().has_started()) return false;

@@ -16,6 +16,8 @@ bool has_remaining_write_path(Oid table_id);
 /// Returns the table that receives other transactions' writes to the relation if that is a view,
 /// or InvalidOid.
 Oid find_written_table(Oid view_id);
+/// True if another session of this gateway holds a writer's lock on the relation.
+bool has_local_writer(Oid relation_id);
 /// True if other transactions see the relation as a partition.
 bool is_committed_partition(Oid relation_id);
 /// True if the committed schema and name of the relation denote any relation in this transaction.

@@ -45,15 +45,40 @@ void TableReservation::reserve_tablets(std::span<const TableTablets> tablets,
   if (removed_count != 0 || entries_.size() != old_count) send_reservation(old_count);
 }
 
+void TableReservation::release_unlocked_table(Oid relation_id) {
+  const auto has_relation = [&](const Entry& entry) {
+    return entry.tablets.relation_id == relation_id;
+  };
+  if (std::ranges::none_of(entries_, has_relation) || is_locked_against_writes(relation_id) ||
+      !has_local_writer(relation_id)) {
+    return;
+  }
+  std::erase_if(entries_, has_relation);
+  send_reservation(entries_.size());
+}
+
 bool TableReservation::has_table(TableId id) const {
   return std::ranges::any_of(entries_,
                              [&](const Entry& entry) { return entry.tablets.table_id == id; });
 }
 
-bool TableReservation::discard_subtransaction(SubTransactionId subtransaction_id) {
-  if (!entries_.empty() && entries_.front().subtransaction_id < subtransaction_id) return false;
-  entries_.clear();
-  return true;
+bool TableReservation::has_reserved(const TableTablets& tablets) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.table != nullptr && entry.tablets.contains_tablets(tablets);
+  });
+}
+
+void TableReservation::discard_subtransaction(SubTransactionId subtransaction_id) {
+  const auto is_discarded = [&](const Entry& entry) {
+    return entry.subtransaction_id >= subtransaction_id;
+  };
+  if (std::erase_if(entries_, is_discarded) == 0) return;
+  try {
+    send_reservation(entries_.size());
+  } catch (...) {
+    // A rollback cannot fail.
+    release_reserved_keys();
+  }
 }
 
 void TableReservation::add_entries(std::span<const TableTablets> tablets, bool is_provisional) {

@@ -35,12 +35,17 @@ class TableReservation {
   /// The same, but also replaces the provisional tablets, which last only until the next such call.
   void reserve_tablets(std::span<const TableTablets> tablets,
                        std::span<const TableTablets> provisional_tablets);
+  /// Call it before waiting for a local lock on the relation. Releases its tablets if they are
+  /// reserved without one, because the holders may be waiting for them.
+  void release_unlocked_table(Oid relation_id);
   /// These raise no error.
   bool is_empty() const { return entries_.empty(); }
   bool has_table(TableId id) const;
-  /// Forgets all tablets and returns true, unless one was reserved before the subtransaction. One
-  /// reservation covers all, so they stay reserved as long as the first one does.
-  bool discard_subtransaction(SubTransactionId subtransaction_id);
+  /// True if the tablets have answered. Their reservation may have lapsed since.
+  bool has_reserved(const TableTablets& tablets) const;
+  /// Releases the tablets of a subtransaction and all later ones. A writer that takes over one of
+  /// their local locks must not wait for this backend, which may need that lock again.
+  void discard_subtransaction(SubTransactionId subtransaction_id);
 
  private:
   struct Entry {

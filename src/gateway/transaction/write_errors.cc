@@ -80,6 +80,7 @@ void throw_submission_error(Oid relation_id, const Table& table, const Error& er
   // An earlier statement of the block has reported the row as written.
   if (is_commit && IsTransactionBlock())
     throw_concurrent_ddl("The partition of a written row has been dropped.");
+  if (get_transaction().get_single_write() != nullptr) check_unapplied_ddl();
   throw make_missing_range_error(OpenRelation(relation_id, NoLock).get_relation());
 }
 

@@ -81,6 +81,19 @@ def test_wait_obeys_the_lock_timeout(gateway_pair, owner):
     assert outcome.result() == "57014"
 
 
+def test_abandoned_wait_delays_no_other_ddl(gateway_pair, owner):
+    other = gateway_pair.open_session(1)
+    other.execute("SET lock_timeout = '100ms'")
+    outcome = start_transaction(gateway_pair, owner, f"DROP TABLE a; {make_busy_loop(600)}")
+    try:
+        assert try_statement(other, "DROP TABLE b") == "55P03"
+    finally:
+        owner.cancel()
+    outcome.result()
+    owner.execute("ROLLBACK; SET lock_timeout = '2s'")
+    assert try_statement(owner, "DROP TABLE b") == "DROP TABLE"
+
+
 def test_truncation_does_not_wait_for_another(gateway_pair, owner):
     outcome = start_transaction(gateway_pair, owner, f"TRUNCATE a; {make_busy_loop(600)}")
     try:

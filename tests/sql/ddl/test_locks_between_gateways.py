@@ -33,6 +33,10 @@ MIGRATIONS = [
     ["ALTER TABLE t RENAME TO old", "ALTER TABLE source RENAME TO t"],
     ["ALTER TABLE t RENAME TO old", "CREATE TABLE t (id int)"],
     ["ALTER TABLE t RENAME TO old", "CREATE VIEW t AS TABLE source"],
+    ["DROP TABLE t CASCADE"],
+    ["ALTER TABLE t DROP value CASCADE"],
+    ["ALTER TABLE t DROP value CASCADE, ADD value bigint"],
+    ["ALTER TABLE t RENAME value TO old", "ALTER TABLE t ADD value bigint"],
     ["DROP TABLE t CASCADE", "CREATE TABLE t AS TABLE source"],
     ["DROP TABLE t CASCADE", "CREATE TABLE t (id int)"],
     ["DROP TABLE t CASCADE", "ALTER TABLE source RENAME TO t"],
@@ -78,12 +82,12 @@ def test_migration_fails_only_after_concurrent_write(gateway_pair, owner, statem
     assert try_statement(owner, "COMMIT") == ("40001" if writer else "COMMIT")
 
 
-@pytest.mark.parametrize(("name", "expected_outcome"), [("t", "40001"), ("unrelated", "COMMIT")])
-def test_swap_excludes_writers_from_its_first_rename(gateway_pair, owner, name, expected_outcome):
+@pytest.mark.parametrize("name", ["t", "unrelated"])
+def test_swap_excludes_writers_from_its_first_rename(gateway_pair, owner, name):
     execute_statements(owner, "BEGIN", "ALTER TABLE t RENAME TO old")
     insert_row(gateway_pair, "gateway")
     execute_statements(owner, f"ALTER TABLE source RENAME TO {name}", "DROP TABLE old CASCADE")
-    assert try_statement(owner, "COMMIT") == expected_outcome
+    assert try_statement(owner, "COMMIT") == "40001"
 
 
 @pytest.mark.parametrize("removal", ["DROP TABLE t CASCADE", "TRUNCATE t"])
@@ -113,6 +117,7 @@ def test_removal_excludes_writers_from_the_switch_of_a_view(
         ["ALTER TABLE t RENAME TO renamed"],
         ["ALTER TABLE t RENAME TO renamed", "CREATE VIEW t AS TABLE renamed"],
         ["ALTER TABLE t RENAME TO renamed", "ALTER TABLE renamed RENAME TO t"],
+        ["ALTER TABLE t RENAME value TO renamed"],
         ["CREATE OR REPLACE VIEW outer_view AS TABLE t"],
         ["DROP VIEW outer_view", "CREATE VIEW outer_view AS TABLE t"],
     ],
@@ -194,6 +199,7 @@ def test_reload_commits_beside_writers(gateway_pair, owner):
         ("TRUNCATE low", 1, "40001"),
         ("TRUNCATE low", 11, "COMMIT"),
         ("DROP TABLE low", 11, "COMMIT"),
+        ("DROP TABLE low; CREATE TABLE low (id int)", 1, "40001"),
         ("DROP TABLE low; CREATE TABLE low PARTITION OF p FOR VALUES FROM (1) TO (5)", 1, "40001"),
     ],
 )
@@ -280,6 +286,16 @@ def test_view_that_cannot_write_a_table_does_not_lock_it(gateway_pair, owner, qu
     execute_statements(owner, "BEGIN", statement.format(query), COPY)
     insert_row(gateway_pair, "native")
     assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
+def test_setval_under_a_lock_excludes_an_open_insert(gateway_pair, owner):
+    owner.execute("CREATE TABLE orders (id serial, price int); INSERT INTO orders DEFAULT VALUES")
+    writer = gateway_pair.open_session(1)
+    execute_statements(owner, "BEGIN", "ALTER TABLE orders ADD IF NOT EXISTS price int")
+    execute_statements(writer, "BEGIN", "INSERT INTO orders DEFAULT VALUES")
+    execute_statements(owner, "SELECT setval('orders_id_seq', max(id)) FROM orders", "COMMIT")
+    assert try_statement(writer, "COMMIT") in ["40001", "connection lost"]
+    assert try_statement(owner, "SELECT id FROM orders") == [(1,)]
 
 
 def test_ddl_without_effect_does_not_disturb_other_gateways(gateway_pair, owner):

@@ -122,3 +122,11 @@ def test_setval_is_retried_after_alter_table(
     observer.execute("SELECT pg_advisory_unlock(1)")
     assert (outcome.result(), change.result()) == (expected_outcome, "ALTER TABLE")
     assert try_statement(observer, "SELECT nextval('t_id_seq')") == [(6,)]
+
+
+def test_setval_of_a_dropped_sequence_is_no_internal_error(gateway_pair):
+    session = gateway_pair.owner
+    session.execute("CREATE SEQUENCE s")
+    [(sequence_id,)] = session.execute("SELECT 's'::regclass::oid")
+    session.execute("DROP SEQUENCE s")
+    assert try_statement(session, f"SELECT setval({sequence_id}::regclass, 1)") == "42P01"

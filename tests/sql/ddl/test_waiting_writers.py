@@ -6,6 +6,7 @@ from itertools import count
 
 import pytest
 from cluster_control import wait_until
+from sql.paused_statement import PAUSE as LOCK_WAIT
 from sql.statements import execute_statements, try_statement
 
 PAUSE = "SELECT pg_sleep(0.2)"
@@ -66,6 +67,8 @@ def commit_migration(session, statements):
         ("t", f"DROP TABLE t CASCADE; {PAUSE}; CREATE TABLE t (LIKE other INCLUDING ALL)"),
         ("t", f"ALTER TABLE t RENAME TO old; {PAUSE}; ALTER TABLE other RENAME TO t"),
         ("t", "ALTER TABLE t RENAME TO old; CREATE VIEW t AS TABLE old"),
+        ("t", f"ALTER TABLE t RENAME value TO old; {PAUSE}; ALTER TABLE t ADD value int"),
+        ("t", "ALTER TABLE t DROP value CASCADE, ADD value int"),
         ("v", "CREATE OR REPLACE VIEW v AS TABLE other"),
         ("v", f"DROP VIEW v; {PAUSE}; CREATE VIEW v AS TABLE other"),
         ("t", "ALTER TABLE t ADD IF NOT EXISTS value int; INSERT INTO other TABLE t"),
@@ -102,7 +105,7 @@ def test_native_writes_succeed_beside_truncations(gateway_pair, owner, statement
 @contextmanager
 def hold_truncation(gateway_pair):
     """Keeps a transaction that has truncated t from being idle, and commits it at the end."""
-    gateway_pair.owner.execute("BEGIN; TRUNCATE t")
+    execute_statements(gateway_pair.owner, "INSERT INTO t VALUES (0, 0)", "BEGIN; TRUNCATE t")
     with run_writer(gateway_pair, lambda _: gateway_pair.owner.execute(PAUSE)):
         yield
     assert try_statement(gateway_pair.owner, "COMMIT") in ["COMMIT", "40001"]
@@ -122,7 +125,7 @@ def test_write_waits_longer_than_the_commit_timeout(gateway_pair, owner, stateme
         write = gateway_pair.start_statement(writer, statement)
         gateway_pair.open_session(0).execute("SELECT pg_sleep(5)")
     assert write.result() == "INSERT 0 1"
-    assert try_statement(owner, "TABLE t") == [(1, 1)]
+    assert try_statement(owner, "SELECT * FROM t WHERE id = 1") == [(1, 1)]
 
 
 @pytest.mark.parametrize("statement", WRITES)
@@ -136,7 +139,7 @@ def test_write_that_stops_waiting_has_no_effect(gateway_pair, owner, statement, 
         outcome = try_statement(writer, statement)
     # The write passes a reservation that has lapsed.
     expected_rows = {sqlstate: [], "INSERT 0 1": [(1, 1)]}[outcome]
-    assert try_statement(owner, "TABLE t") == expected_rows
+    assert try_statement(owner, "SELECT * FROM t WHERE id = 1") == expected_rows
 
 
 @pytest.mark.parametrize(
@@ -170,3 +173,86 @@ def test_switched_view_does_not_deadlock_with_a_local_writer(gateway_pair, owner
     assert write.result() == "INSERT 0 1"
     assert outcome in ["COMMIT", "40001"]
     assert try_statement(owner, "TABLE t") == [(1, 1)]
+
+
+def test_rolled_back_truncation_releases_its_table(gateway_pair, owner):
+    owner.execute("INSERT INTO t VALUES (0, 0); INSERT INTO other VALUES (0, 0)")
+    execute_statements(owner, "BEGIN; TRUNCATE other; SAVEPOINT s; TRUNCATE t", "ROLLBACK TO s")
+    writer = gateway_pair.open_session(0)
+    writer.execute("SET lock_timeout = '10s'")
+    with run_writer(gateway_pair, lambda _: owner.execute(PAUSE)):
+        outcome = try_statement(writer, "INSERT INTO t VALUES (1, 1)")
+    assert (outcome, try_statement(owner, "COMMIT")) == ("INSERT 0 1", "COMMIT")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        f"DO $$BEGIN TRUNCATE t; PERFORM {LOCK_WAIT}; INSERT INTO t VALUES (0, 0); END$$",
+        f"ALTER TABLE t ALTER value TYPE bigint USING ({LOCK_WAIT})::int",
+    ],
+)
+def test_retry_does_not_deadlock_with_a_local_writer(gateway_pair, owner, statement):
+    execute_statements(
+        owner, "DROP VIEW v", "INSERT INTO t VALUES (0, 0)", "SET test.lock_id = '1'"
+    )
+    observer, writer = gateway_pair.open_session(0), gateway_pair.open_session(0)
+
+    def wait_until_blocked(session):
+        query = f"SELECT FROM unnest(pg_blocking_pids({session.info.backend_pid}))"
+        wait_until(lambda: observer.execute(query).fetchall())
+
+    observer.execute("SELECT pg_advisory_lock(1)")
+    migration = gateway_pair.start_statement(owner, statement)
+    wait_until_blocked(owner)
+    write = gateway_pair.start_statement(writer, "INSERT INTO t VALUES (1, 1)")
+    wait_until_blocked(writer)
+    # This fails the first attempt, which is idle.
+    creation = gateway_pair.start_statement(gateway_pair.open_session(1), "CREATE VIEW w AS SELECT")
+    is_replay_blocked = "SELECT FROM pg_locks WHERE locktype = 'object' AND NOT granted"
+    wait_until(lambda: creation.done() or observer.execute(is_replay_blocked).fetchall())
+    observer.execute("SELECT pg_advisory_unlock(1)")
+    assert (creation.result(), write.result()) == ("CREATE VIEW", "INSERT 0 1")
+    assert migration.result() in ["DO", "ALTER TABLE", "40001"]
+
+
+def test_reloads_that_write_each_other_do_not_deadlock(gateway_pair, owner):
+    owner.execute("INSERT INTO t VALUES (0, 0); INSERT INTO other VALUES (0, 0)")
+    sessions = [owner, gateway_pair.open_session(1)]
+    for session, name in zip(sessions, ["t", "other"], strict=True):
+        session.execute(f"BEGIN; TRUNCATE {name}")
+    # The younger one commits first.
+    outcomes = [
+        gateway_pair.start_statement(session, f"INSERT INTO {name} VALUES (1, 1); COMMIT")
+        for session, name in zip(reversed(sessions), ["t", "other"], strict=True)
+    ]
+    assert sorted(outcome.result() for outcome in outcomes) == ["40001", "INSERT 0 1"]
+
+
+@pytest.mark.parametrize(
+    ("name", "statements"),
+    [
+        ("t", "ALTER TABLE t DROP value CASCADE, ADD value bigint"),
+        ("t", "ALTER TABLE t RENAME value TO old; ALTER TABLE t ADD value bigint"),
+        ("t", "ALTER TABLE t RENAME TO old; ALTER TABLE other RENAME TO t"),
+        ("t", "DROP TABLE t CASCADE; CREATE TABLE t (id int, value int)"),
+        ("v", "CREATE OR REPLACE VIEW v AS TABLE other"),
+        ("high", "DROP TABLE high; CREATE TABLE high (id int, value int)"),
+    ],
+)
+def test_waiting_write_reaches_the_replacement(gateway_pair, owner, name, statements):
+    writer = gateway_pair.open_session(1)
+    owner.execute(f"BEGIN; {statements}")
+    write = gateway_pair.start_statement(writer, f"INSERT INTO {name} (id, value) VALUES (1, 42)")
+    assert try_statement(owner, "COMMIT") in ["COMMIT", "40001"]
+    assert write.result() == "INSERT 0 1"
+    assert try_statement(owner, f"SELECT value FROM {name}") == [(42,)]
+
+
+def test_dropped_view_does_not_stall_the_change_of_its_table(gateway_pair, owner):
+    owner.execute("BEGIN; SET LOCAL lock_timeout = '2500ms'; DROP VIEW v")
+    write = gateway_pair.start_statement(
+        gateway_pair.open_session(0), "INSERT INTO t VALUES (1, 1)"
+    )
+    execute_statements(owner, "ALTER TABLE t ALTER value TYPE bigint", "CREATE VIEW v AS TABLE t")
+    assert (try_statement(owner, "COMMIT"), write.result()) == ("COMMIT", "INSERT 0 1")

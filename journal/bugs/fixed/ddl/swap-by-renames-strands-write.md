@@ -27,6 +27,8 @@ transaction, so that they no longer end it.
 | Reserve it only once the name leads elsewhere | Not built. `DROP VIEW; CREATE VIEW` would always fail beside writers. So a free name keeps the reservation until the next DDL statement ends |
 | Fail the statement if tablets or timestamp voters do not answer | The earlier fix did, after 30 s whatever `nyala.commit_timeout` said. Now it goes on after 5 s without a reservation and with an earlier time, which only adds conflicts |
 
+The independent review found that `DROP VIEW; ALTER TABLE` then waited 3 s for a local writer, which waited for the view's reservation. DDL now releases such a reservation before it waits for that writer.
+
 **Cost.** In a block, a drop, a rename and the drop of an updatable view log a reservation on each tablet, and pause the writers. A swap needs the old tablets. The direct writers of a switched view's table wait too.
 Beyond 64 tables nothing more is reserved. `TRUNCATE` in a block fails on a tablet that cannot apply its log for lack of space, or on a full server of 0.5.0: run it by itself.
 

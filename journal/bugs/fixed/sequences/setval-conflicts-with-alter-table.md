@@ -9,6 +9,8 @@
 **Fix.** An autocommit statement that would wait for a replay which it blocks ends its attempt. It releases the locks of its plan, lets that entry pass, and is planned again.
 The first version did not wait for the entry, and a prepared statement then took its lock again before the replay did.
 
+The random DDL test then got XX000 from a retry whose sequence had been dropped. `setval` now locks the sequence first, and gives 42P01.
+
 The former expected-failure test kept the statement paused until `ALTER TABLE` had returned, so any query would have got 40001 in it. The new one resumes it once the replay waits.
 
 **Cost.** None. A statement whose result columns have changed still gets 40001.

@@ -9,6 +9,7 @@
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <catalog/namespace.h>
@@ -447,6 +448,7 @@ void wait_for_table_users(Node* statement) {
   for (const RangeVar* name : list_target_relations(statement)) {
     const Oid relation_id = find_relation(name);
     if (!OidIsValid(relation_id)) continue;
+    get_transaction().get_reservation().release_unlocked_table(relation_id);
     LOCKTAG tag;
     SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_id);
     pg_call([&] { WaitForLockers(tag, mode, false); });
