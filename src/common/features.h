@@ -27,7 +27,6 @@ enum class Feature : uint8_t {
   kTaggedFingerprints,
   kMarkEviction,
   kRestoredLogParts,
-  kInvalidatedConsumers,
   kLostProducerRecords,
   kTableObjects,
 };
@@ -55,7 +54,6 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kTaggedFingerprints, 6, "fingerprints with a definition tag"},
     {Feature::kMarkEviction, 6, "logged evictions of row marks"},
     {Feature::kRestoredLogParts, 6, "restores of a DDL log above 100 MiB"},
-    {Feature::kInvalidatedConsumers, 6, "consumers that a recovery invalidates"},
     {Feature::kLostProducerRecords, 6, "ranges whose records of producers are lost"},
     {Feature::kTableObjects, 6, "partitions and foreign keys in a restore of tables"},
 });
