@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/backend_client.h"
 #include "gateway/catalog/table_cache.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/commit.h"
@@ -46,15 +47,21 @@ void TableReservation::reserve_tablets(std::span<const TableTablets> tablets,
 }
 
 void TableReservation::release_unlocked_table(Oid relation_id) {
-  const auto has_relation = [&](const Entry& entry) {
-    return entry.tablets.relation_id == relation_id;
+  yield_to_local_writers(
+      [&](const Entry& entry) { return entry.tablets.relation_id == relation_id; });
+}
+
+void TableReservation::release_provisional_tables() {
+  yield_to_local_writers(&Entry::is_provisional);
+}
+
+void TableReservation::yield_to_local_writers(
+    const std::function<bool(const Entry&)>& is_selected) {
+  const auto must_yield = [&](const Entry& entry) {
+    return is_selected(entry) && !is_locked_against_writes(entry.tablets.relation_id) &&
+           has_local_writer(entry.tablets.relation_id);
   };
-  if (std::ranges::none_of(entries_, has_relation) || is_locked_against_writes(relation_id) ||
-      !has_local_writer(relation_id)) {
-    return;
-  }
-  std::erase_if(entries_, has_relation);
-  send_reservation(entries_.size());
+  if (std::erase_if(entries_, must_yield) != 0) send_reservation(entries_.size());
 }
 
 bool TableReservation::has_table(TableId id) const {
@@ -105,9 +112,13 @@ void TableReservation::send_reservation(size_t first_new_index) {
     tables.push_back(entry.table);
     has_unlocked_table |= !is_locked_against_writes(entry.tablets.relation_id);
   }
-  if (tables.empty()) return release_reserved_keys();
-  if (reserve_table_keys(tables, has_unlocked_table)) return;
-  for (Entry& entry : std::span(entries_).subspan(first_new_index)) entry.table = nullptr;
+  if (tables.empty()) {
+    release_reserved_keys();
+  } else if (!reserve_table_keys(tables, has_unlocked_table)) {
+    for (Entry& entry : std::span(entries_).subspan(first_new_index)) entry.table = nullptr;
+  }
+  // The client sends a release only while its loop runs, and the backend may block next.
+  get_backend_client().wait_until([] { return true; });
 }
 
 }  // namespace nyala

@@ -2,6 +2,7 @@
 // transaction has locked. That only avoids conflicts: the commit checks those tables in any case.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -38,6 +39,8 @@ class TableReservation {
   /// Call it before waiting for a local lock on the relation. Releases its tablets if they are
   /// reserved without one, because the holders may be waiting for them.
   void release_unlocked_table(Oid relation_id);
+  /// The same for all provisional tablets, before a statement that may lock any table.
+  void release_provisional_tables();
   /// These raise no error.
   bool is_empty() const { return entries_.empty(); }
   bool has_table(TableId id) const;
@@ -56,6 +59,8 @@ class TableReservation {
     bool is_provisional = false;
   };
 
+  /// Releases the selected tablets that have a local writer, and are not locked against it.
+  void yield_to_local_writers(const std::function<bool(const Entry&)>& is_selected);
   void add_entries(std::span<const TableTablets> tablets, bool is_provisional);
   /// The entries from `first_new_index` on are not reserved yet.
   void send_reservation(size_t first_new_index);

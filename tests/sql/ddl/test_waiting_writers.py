@@ -249,10 +249,18 @@ def test_waiting_write_reaches_the_replacement(gateway_pair, owner, name, statem
     assert try_statement(owner, f"SELECT value FROM {name}") == [(42,)]
 
 
-def test_dropped_view_does_not_stall_the_change_of_its_table(gateway_pair, owner):
+@pytest.mark.parametrize(
+    "change",
+    [
+        "ALTER TABLE t ALTER value TYPE bigint",
+        "CREATE POLICY everyone ON t USING (true)",
+        "CREATE TABLE child (id int REFERENCES t NOT ENFORCED)",
+    ],
+)
+def test_dropped_view_does_not_stall_the_change_of_its_table(gateway_pair, owner, change):
     owner.execute("BEGIN; SET LOCAL lock_timeout = '2500ms'; DROP VIEW v")
     write = gateway_pair.start_statement(
         gateway_pair.open_session(0), "INSERT INTO t VALUES (1, 1)"
     )
-    execute_statements(owner, "ALTER TABLE t ALTER value TYPE bigint", "CREATE VIEW v AS TABLE t")
+    execute_statements(owner, change, "CREATE VIEW v AS TABLE t")
     assert (try_statement(owner, "COMMIT"), write.result()) == ("COMMIT", "INSERT 0 1")

@@ -32,6 +32,7 @@
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/sequence/sequence_functions.h"
+#include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
 #include <catalog/namespace.h>
@@ -285,6 +286,9 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (find_cluster_statement() != nullptr) throw_unsupported("DDL cannot run inside other DDL");
   check_type_references(statement);
   check_collations(statement);
+  // These can reuse the name of a dropped view, and lock no table that they do not name.
+  if (!IsA(statement, ViewStmt) && !IsA(statement, RenameStmt))
+    get_transaction().get_reservation().release_provisional_tables();
   wait_for_table_users(statement);
   begin_ddl(removes_only_rows(statement));
   LoggedStatement logged = capture_statement(planned, query_string);

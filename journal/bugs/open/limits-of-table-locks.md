@@ -1,0 +1,13 @@
+# Limits of table locks between gateways (open)
+
+**Found by:** the independent review of [the fixes to locks](../fixed/ddl/swap-by-renames-strands-write.md), and their author. None loses a write.
+
+| Symptom | Cause | Not fixed |
+|---|---|---|
+| A block with DDL that writes a table gets 40001 after 3 s while another gateway reloads that table. PostgreSQL would wait | It holds its turn to commit while it waits for the reservation, whose owner needs that turn | Waiting before the turn would add a reservation to every commit with DDL and writes. No code was tried |
+| `DROP VIEW` in a block pauses the direct writers of the view's table until the next DDL statement or the commit | The name may be about to pass to another table | Without the pause, such a switch always fails beside writers |
+| A block that changes a view, and then truncates its table or reads and alters it, gets 40001 beside a direct writer on its own gateway | That writer holds the table's local lock, so the block must let it pass | Taking that lock with the view's would make `DROP VIEW` wait for every open writer. Lock the table first, as with `TRUNCATE` |
+| DDL of a native client fails an open SQL transaction with DDL with 40001 | It does not enter [the queue](../fixed/ddl/short-ddl-starves-migrations.md) | No code was tried |
+| A stopped backend with DDL delays that of other gateways until it resumes | The watchdog takes it for a working one | The same. `lock_timeout` bounds the wait |
+
+**Test:** `tests/known_bugs/test_limits_of_table_locks.py` has the first two as expected failures. The others have none yet.
