@@ -168,6 +168,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
+- [Files that a split has linked count several times](bugs/open/linked-files-count-twice.md)
 - [Long scans and reads at a chosen timestamp bypass admission (open)](bugs/open/long-scans-bypass-admission.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)

@@ -1,0 +1,12 @@
+# Files that a split has linked count several times
+
+**Found by** the independent check of the console.
+
+**Symptom.** `SET (tablets = 24)` on a table of 5.4 MiB showed 27.6 MiB for about a minute, in the console, `nyala tables` and `nyala_disk_bytes`.
+
+**Cause.** Each tablet reports the size of its files. A parent and its successors share them by hard links, until merges have rewritten the successors' rows.
+
+**Options, none built.** Placement needs the present figure, because a move copies every file. So a second figure is needed in the store's status and in the heartbeat.
+Dividing by the link count needs a call that the file system interface lacks. Halving the inherited files is wrong once the sibling has merged or moved.
+
+**No test.** One split of 100,000 rows did not show it: the merges ended between two updates of the metric, and no setting delays them.
