@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <cstring>
 #include <fstream>
 #include <optional>
@@ -17,6 +18,9 @@ namespace nyala {
 namespace {
 
 using asio::ip::tcp;
+
+/// The kernel gives the same error for an unknown socket and for an unsupported query.
+std::atomic<bool> has_netlink_answered = false;
 
 /// Returns the address in network byte order.
 std::vector<uint32_t> get_address_words(const tcp::endpoint& endpoint) {
@@ -54,10 +58,9 @@ std::optional<uid_t> query_socket_owner(const tcp::endpoint& source, const tcp::
       send(descriptor, &request, sizeof request, 0) == sizeof request &&
       recv(descriptor, &response, sizeof response, MSG_DONTWAIT) == sizeof response;
   close(descriptor);
-  if (!has_response || response.header.nlmsg_type != SOCK_DIAG_BY_FAMILY ||
-      response.body.idiag_state != TCP_ESTABLISHED) {
-    return std::nullopt;
-  }
+  if (!has_response || response.header.nlmsg_type != SOCK_DIAG_BY_FAMILY) return std::nullopt;
+  has_netlink_answered = true;
+  if (response.body.idiag_state != TCP_ESTABLISHED) return std::nullopt;
   return response.body.idiag_uid;
 }
 
@@ -96,8 +99,8 @@ uid_t choose_gateway_user_id() {
 }
 
 Result<bool> is_peer_user_trusted(const tcp::endpoint& local, const tcp::endpoint& remote) {
-  const std::optional<uid_t> user_id =
-      query_socket_owner(remote, local).or_else([&] { return read_socket_owner(remote, local); });
+  std::optional<uid_t> user_id = query_socket_owner(remote, local);
+  if (!has_netlink_answered) user_id = read_socket_owner(remote, local);
   if (!user_id) {
     return make_error(ErrorCode::kUnavailable, "cannot find the user of the client at port={}",
                       remote.port());
