@@ -7,8 +7,10 @@
 namespace nyala {
 namespace {
 
-/// A stream is stalled if it transfers nothing between two checks.
-constexpr Duration kStallCheckInterval = std::chrono::milliseconds(500);
+/// A stream is stalled if it transfers nothing during these consecutive timers. With a single
+/// timer, a pause of the whole machine would count against its clients.
+constexpr size_t kStallTickCount = 5;
+constexpr Duration kStallTickInterval = std::chrono::milliseconds(100);
 
 bool is_busy(const SocketMemory::Charge& charge) {
   return charge.request_bytes != 0 || charge.response_bytes != 0;
@@ -57,7 +59,12 @@ void SocketMemory::schedule_stall_check() {
       !waiting_frames_.empty() || usage_.response_bytes > limits_.response_bytes;
   if (!is_exhausted || std::exchange(is_stall_check_scheduled_, true)) return;
   for (SocketStream* stream : busy_streams_) stream->reset_progress();
-  loop_.start_timer(kStallCheckInterval, [this, self = shared_from_this()] {
+  start_stall_timer(kStallTickCount);
+}
+
+void SocketMemory::start_stall_timer(size_t tick_count) {
+  loop_.start_timer(kStallTickInterval, [this, self = shared_from_this(), tick_count] {
+    if (tick_count > 1) return start_stall_timer(tick_count - 1);
     close_stalled_streams();
     is_stall_check_scheduled_ = false;
     schedule_stall_check();

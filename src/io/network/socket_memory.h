@@ -52,6 +52,7 @@ class SocketMemory : public std::enable_shared_from_this<SocketMemory> {
   bool has_request_capacity(size_t frame_bytes) const;
   void schedule_admission();
   void schedule_stall_check();
+  void start_stall_timer(size_t tick_count);
   void close_stalled_streams();
 
   EventLoop& loop_;

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <list>
+#include <thread>
 
 #include "common/check.h"
 #include "io/network/free_address.h"
@@ -108,6 +109,26 @@ TEST_F(SocketMemoryTest, disconnects_a_stalled_sender_for_a_waiting_one) {
   stalled.is_paused = true;
   EXPECT_EQ(run_call(clients_.emplace_back(), kMeasure, 100'000), "100000");
   EXPECT_LT(get_used_bytes(), kMebibyte);
+}
+
+TEST_F(SocketMemoryTest, keeps_a_sender_that_was_paused_together_with_the_server) {
+  get_network().limit_memory({.request_bytes = kMebibyte});
+  Client& waiting = clients_.emplace_back();
+  ASSERT_EQ(run_call(waiting, kMeasure, 1), "1");
+  Client& sender = clients_.emplace_back();
+  sender.send_call(address_, kMeasure, 32 * kMebibyte);
+  wait_until([&] { return get_used_bytes() > kMebibyte; });
+  const auto run_loop = [](Environment& environment, Duration duration) {
+    environment.get_loop().run_until([] { return false; }, duration);
+  };
+  run_loop(*environment_, 200ms);
+  waiting.send_call(address_, kMeasure, 100'000);
+  run_loop(*waiting.environment, 20ms);
+  run_loop(*environment_, 20ms);
+  std::this_thread::sleep_for(600ms);
+  run_loop(*environment_, 20ms);
+  wait_until([&] { return sender.pending_count == 0; });
+  EXPECT_EQ(sender.outcomes.back(), std::to_string(32 * kMebibyte));
 }
 
 TEST_F(SocketMemoryTest, disconnects_a_client_that_does_not_read_its_responses) {
