@@ -27,6 +27,11 @@ AddressOwners find_address_owners(const Catalog& catalog, const ClusterView& vie
   return owners;
 }
 
+bool lacks_working_disk(const pb::ServerCapacity& capacity) {
+  return !capacity.disks().empty() &&
+         std::ranges::none_of(capacity.disks(), &std::string::empty, &pb::DiskStatus::failure);
+}
+
 }  // namespace
 
 ReplicaCounts ServerLoad::get_table_counts(TableId table_id) const {
@@ -85,6 +90,7 @@ ClusterLoad::ClusterLoad(const Catalog& catalog, const ClusterView& view,
          .is_stalled = is_repairable && view.is_server_stalled(server_id),
          .is_disk_full = view.get_server(server_id).is_disk_full,
          .rejects_replicas = is_live && view.get_server(server_id).rejects_replicas,
+         .lacks_working_disk = is_live && lacks_working_disk(view.get_server(server_id).capacity),
          .capacity = ProjectedCapacity(view.get_server(server_id).capacity)});
   }
   for (ServerLoad& server : servers_) {

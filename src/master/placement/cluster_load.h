@@ -40,6 +40,8 @@ struct ServerLoad {
   bool is_disk_full = false;
   /// It is live, and its disk is too full to create a replica.
   bool rejects_replicas = false;
+  /// All its disks have failed or are hung. They report no free space, so it rejects replicas too.
+  bool lacks_working_disk = false;
   ProjectedCapacity capacity;
   /// Set by choose_repair_target. See pb::ServerStatus.
   std::string_view exhausted_resource;

@@ -144,6 +144,14 @@ Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_facto
   const size_t live_count = std::ranges::count_if(candidates, &ServerLoad::is_live);
   const size_t full_count = std::ranges::count_if(candidates, &ServerLoad::rejects_replicas);
   if (full_count == 0 || 2 * (live_count - full_count) > replication_factor) return {};
+  const size_t failed_count = std::ranges::count_if(candidates, &ServerLoad::lacks_working_disk);
+  if (full_count == failed_count ||
+      2 * (live_count - full_count + failed_count) > replication_factor) {
+    return make_error(ErrorCode::kUnavailable,
+                      "too few tablet servers have a working disk for a new tablet: "
+                      "replication_factor={} live_count={} failed_count={}",
+                      replication_factor, live_count, failed_count);
+  }
   return make_error(ErrorCode::kDiskFull,
                     "too few tablet servers have disk space for a new tablet: "
                     "replication_factor={} live_count={} full_count={}",

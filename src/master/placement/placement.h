@@ -16,6 +16,7 @@ Result<void> check_placement_capacity(ClusterLoad& load, uint32_t replication_fa
 Result<void> check_server_count(ClusterLoad& load, uint32_t replication_factor);
 /// Returns kDiskFull if full disks would keep a majority of a new tablet's replicas from being
 /// created. Every read of its table, and every snapshot of all tables, would wait for that tablet.
+/// Returns kUnavailable, which clients retry, if the recovery of failed disks would suffice.
 Result<void> check_placement_space(ClusterLoad& load, uint32_t replication_factor);
 
 /// Returns the initial memberships of `tablet_count` new tablets, and adds

@@ -190,7 +190,13 @@ void HostedReplica::hand_over_log(phase::Failed& failed) {
 void HostedReplica::reopen_if_due(phase::Failed& failed) {
   const ReplicaDisks::Disk& disk =
       context_.disks.get_disks()[context_.disks.find_disk(get_directory_name())];
-  const bool is_disk_unusable = disk.failure || disk.failed_probe_count != 0;
+  // A directory that was not found may be on a disk that the server has started without.
+  const bool may_be_on_failed_disk =
+      failed.failure.code == ErrorCode::kNotFound &&
+      std::ranges::any_of(context_.disks.get_disks(),
+                          [](const auto& other) { return other.failure.has_value(); });
+  const bool is_disk_unusable =
+      disk.failure || disk.failed_probe_count != 0 || may_be_on_failed_disk;
   failed.has_failed_disk |= is_disk_unusable;
   if (failed.has_failed_disk && !is_disk_unusable && !is_copying_) {
     // The backoff ends with its cause. A leader may be another failed replica, which has no copy.

@@ -290,6 +290,41 @@ TEST_F(SeveralDisksTest, successors_of_a_split_share_the_disk_of_their_parent) {
   expect_all_rows();
 }
 
+TEST_F(SeveralDisksTest, a_new_table_waits_for_failed_disks) {
+  cluster_options_.replica_directories = {"/disk1"};
+  start_cluster(make_count_table(1));
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    SimulatedMachine& machine = node.get_machine();
+    machine.set_mount_state("/disk1", MountState::kFailed);
+    get_simulation().schedule_task(
+        25s, [&machine] { machine.set_mount_state("/disk1", MountState::kHealthy); });
+  }
+  get_simulation().run_for(20s);
+  CreateTable definition = make_count_table(1);
+  definition.name = "other";
+  const Result<TableHandle> table = run_operation<TableHandle>(
+      [&](auto on_result) { client_->create_table(definition, on_result); });
+  EXPECT_EQ(get_error_code(table), std::nullopt);
+}
+
+TEST_F(SeveralDisksTest, a_tablet_serves_soon_after_the_disks_that_its_servers_started_without) {
+  cluster_options_.replica_directories = {"/disk1"};
+  start_cluster(make_count_table(1));
+  increment_rows(0, 1);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    node.get_machine().kill_process();
+    node.get_machine().set_mount_state("/disk1", MountState::kFailed);
+    check_ok(node.start_server());
+  }
+  get_simulation().run_for(2s);
+  for (SimulatedNode& node : cluster_->get_tservers())
+    node.get_machine().set_mount_state("/disk1", MountState::kHealthy);
+  const MonotonicTime start_time = get_time();
+  ASSERT_FALSE(write_batches({make_increments(0, 1)}, {.timeout = 2min}).error);
+  EXPECT_LT(get_time() - start_time, 5s);
+  EXPECT_EQ(read_counts(), make_counts(0, 1, 2));
+}
+
 TEST_F(SeveralDisksTest, a_tablet_serves_soon_after_the_disks_of_all_its_replicas_work_again) {
   cluster_options_.replica_directories = {"/disk1"};
   start_cluster(make_count_table(1));

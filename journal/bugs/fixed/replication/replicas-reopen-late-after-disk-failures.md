@@ -14,3 +14,6 @@ and nothing ended the backoff when the disk became usable.
 **Cost.** None.
 
 **Test.** `a_tablet_serves_soon_after_the_disks_of_all_its_replicas_work_again` in `tests/scenario/client/several_disks_test.cc`.
+
+**A second form.** Without the simulator's exemption, seed 31000798 failed. Its servers had started without the disk, so their replicas did not know which disk to wait for, and reopened 20 s late.
+A replica whose directory is missing now watches all disks. Its test is `a_tablet_serves_soon_after_the_disks_that_its_servers_started_without`.
