@@ -53,7 +53,7 @@ Four of about 1,400 seeds then failed, all with timeouts. The checks of snapshot
 |---|---|---|
 | 1490000022 | [Contended commits](../bugs/open/hot-rows-time-out-with-many-sessions.md) | That error with a timeout of 2 s, in seeds with fault injection sites or single voters |
 | 490001487 | [A write during repeated splits](../bugs/open/write-times-out-during-repeated-splits.md) | A timeout of 2 s with messages of up to 20 ms, in the same seeds |
-| 490001698, and by its symptom 490002249 | [Replicas reopen late](../bugs/fixed/replication/replicas-reopen-late-after-disk-failures.md), which is new | 40 s instead of 8, once a disk has hung or failed |
+| 490001698, and by its symptom 490002249 | [Replicas reopen late](../bugs/fixed/replication/replicas-reopen-late-after-disk-failures.md), which is new | None since its fix. It was 40 s instead of 8, once a disk had hung or failed |
 
 Three more met the servers that the final phases stop, which the check had not counted as faults.
 

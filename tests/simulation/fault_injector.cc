@@ -167,8 +167,6 @@ void FaultInjector::schedule_fault() {
       workload_.record_failure();
     }
     workload_.has_had_full_disk |= kind == FaultKind::kFullDisk;
-    workload_.has_had_disk_failure |=
-        kind == FaultKind::kHungDisk || kind == FaultKind::kFileErrors;
     inject_fault(kind);
     schedule_fault();
   });

@@ -156,7 +156,6 @@ class Simulator {
     if (!convergence && (ledger || ledger.error().code != ErrorCode::kInternal)) return convergence;
     RETURN_IF_ERROR(ledger);
     RETURN_IF_ERROR(verify_queries());
-    workload_.has_started_final_faults = true;
     RETURN_IF_ERROR(verify_repair());
     RETURN_IF_ERROR(verify_timestamp_recovery());
     return check_ddl_enforcement(cluster_, *process_);
@@ -166,6 +165,7 @@ class Simulator {
     if (!scenario_.has_final_repair || scenario_.replication_factor == 1) return {};
     // Until the last change of membership is durable everywhere, a reboot needs the removed voter.
     simulation_.run_for(1s);
+    workload_.has_started_final_faults = true;
     for (SimulatedNode& node : cluster_.get_tservers()) node.get_machine().cut_power();
     simulation_.run_for(2 * scenario_.master.liveness_timeout);
     RETURN_IF_ERROR(wait_for_convergence());
@@ -190,6 +190,7 @@ class Simulator {
     ASSIGN_OR_RETURN(const auto status,
                      masters.run_call(kGetClusterStatusMethod, {}, kOperationTimeout));
     const auto& voters = status.timestamp_tablet().members();
+    workload_.has_started_final_faults = true;
     std::vector<SimulatedNode*> lost_nodes;
     for (const pb::Member& voter : voters | std::views::take(voters.size() / 2 + 1)) {
       injector_->remove_node(*lost_nodes.emplace_back(&injector_->find_node(voter.address())));

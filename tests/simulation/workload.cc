@@ -9,13 +9,12 @@ using namespace std::chrono_literals;
 
 /// No operation may time out later than this after the last failure has ended.
 constexpr Duration kMaxRecoveryTime = 8s;
-/// See journal/bugs/fixed/replication/replicas-reopen-late-after-disk-failures.md.
-constexpr Duration kMaxDiskRecoveryTime = 40s;
 
 /// See journal/bugs/open/write-times-out-during-repeated-splits.md.
 bool can_exceed_short_timeout(const Scenario& scenario) {
   return scenario.client.default_timeout <= 2s && scenario.simulation.max_network_delay >= 20ms &&
-         (scenario.simulation.injects_faults || scenario.replication_factor == 1);
+         (scenario.simulation.injects_faults ||
+          (scenario.replication_factor == 1 && !scenario.faults.empty()));
 }
 
 }  // namespace
@@ -36,8 +35,7 @@ void Workload::check_error(std::string_view operation, const Error& error) {
       case ErrorCode::kUnavailable:
         return has_started_final_faults || can_exceed_short_timeout(scenario) ||
                (last_failure_time &&
-                simulation.get_time() - *last_failure_time <=
-                    (has_had_disk_failure ? kMaxDiskRecoveryTime : kMaxRecoveryTime));
+                simulation.get_time() - *last_failure_time <= kMaxRecoveryTime);
       case ErrorCode::kSchemaMismatch:
         return scenario.has_schema_changes;
       case ErrorCode::kSnapshotNotConfirmed:

@@ -78,7 +78,6 @@ struct Workload {
   bool has_had_failure = false;
   std::optional<MonotonicTime> last_failure_time;
   bool has_had_full_disk = false;
-  bool has_had_disk_failure = false;
   /// The phases after the first checks stop servers, which a slow operation may still meet.
   bool has_started_final_faults = false;
   bool is_timestamp_tablet_replaced = false;

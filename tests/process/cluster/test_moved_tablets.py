@@ -18,6 +18,7 @@ def test_a_moved_single_replica_is_found_without_masters(create_cluster, is_form
     sessions = [cluster.open_connection() for _ in statements]
     for session, statement in zip(sessions, statements, strict=True):
         session.execute(statement)
+        session.execute("SET statement_timeout = '10s'")
 
     cluster.run_command("server", "decommission", cluster.get_node("tserver-0")["address"])
     cluster.kill_nodes("master-0")
