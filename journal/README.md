@@ -172,12 +172,14 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Long scans and reads at a chosen timestamp bypass admission (open)](bugs/open/long-scans-bypass-admission.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
+- [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
+- [An error that only Nyala raises undoes a backward `setval` (open)](bugs/open/unsupported-statement-undoes-backward-setval.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write ignores another block's upsert that has returned](bugs/open/write-ignores-returned-upsert.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
