@@ -7,6 +7,7 @@
 
 #include <cstdlib>
 #include <cstring>
+#include <utility>
 
 #include "common/bytes.h"
 #include "interchange/import/file_converter.h"
@@ -91,8 +92,13 @@ Result<void> ImportRecord::load_or_store_key() {
   return store_contents();
 }
 
-Result<void> ImportRecord::record_partial_import(const Table& table) {
-  contents_.partial_table_id = table.id.value;
+Result<void> ImportRecord::record_write(const Table& table) {
+  previous_table_id_ = std::exchange(contents_.written_table_id, table.id.value);
+  return store_contents();
+}
+
+Result<void> ImportRecord::revert_write() {
+  contents_.written_table_id = previous_table_id_;
   return store_contents();
 }
 

@@ -25,10 +25,12 @@ class ImportRecord {
   bool is_repetition() const { return is_repetition_; }
   /// True if a rewrite may have kept some rows of the earlier run, under new hidden keys.
   bool has_unrecognizable_rows(const Table& table) const {
-    return contents_.partial_table_id != 0 && contents_.partial_table_id != table.id.value;
+    return contents_.written_table_id != 0 && contents_.written_table_id != table.id.value;
   }
-  /// Must precede the first write that is not atomic.
-  Result<void> record_partial_import(const Table& table);
+  /// Must precede the commit, or the first write that is not atomic.
+  Result<void> record_write(const Table& table);
+  /// Reverts record_write after a commit that has certainly failed.
+  Result<void> revert_write();
   const std::filesystem::path& get_path() const { return path_; }
   /// The argument of FileConverter::set_first_hidden_key for files[file_index].
   std::array<int64_t, 2> get_first_key(size_t file_index) const {
@@ -40,8 +42,8 @@ class ImportRecord {
  private:
   struct Contents {
     std::array<int64_t, 2> first_key{};
-    /// The table to which a run has written without a transaction, or 0.
-    uint64_t partial_table_id = 0;
+    /// The table in which a run may have stored rows, or 0.
+    uint64_t written_table_id = 0;
   };
 
   /// Returns false if a running import has the record at `path_`.
@@ -52,6 +54,7 @@ class ImportRecord {
   std::filesystem::path path_;
   int descriptor_ = -1;
   Contents contents_;
+  uint64_t previous_table_id_ = 0;
   bool is_repetition_ = false;
 };
 

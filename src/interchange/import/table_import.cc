@@ -195,7 +195,8 @@ TableHandle expand_table(BlockingClient& client, const TableHandle& table, const
       .value_or(table);
 }
 
-Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
+/// `record` may be null.
+Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan, ImportRecord* record,
                              const ProgressObserver& observer) {
   TableHandle table = plan.table;
   for (const InputFile& file : plan.files) table = expand_table(client, table, file);
@@ -212,10 +213,14 @@ Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan,
   }
   const Duration timeout = client.get_options().client.default_timeout +
                            std::chrono::seconds(plan.size.row_count / kCommitRowsPerSecond);
-  ASSIGN_OR_RETURN(const CommitResult result, client.commit_writes(*transaction, {timeout}));
-  if (!result.rejected_row) return {};
+  if (record != nullptr) RETURN_IF_ERROR(record->record_write(*plan.table));
+  const Result<CommitResult> result = client.commit_writes(*transaction, {timeout});
+  if (result && !result->rejected_row) return {};
+  if (record != nullptr && (result || result.error().code != ErrorCode::kOutcomeUnknown))
+    RETURN_IF_ERROR(record->revert_write());
+  if (!result) return std::unexpected(result.error());
   return make_error(ErrorCode::kConflict, "the table refused a row: outcome={}",
-                    result.rejected_row->outcome);
+                    result->rejected_row->outcome);
 }
 
 /// Returns the ID that the table had before its rewrites. Requires cluster version 6 for those.
@@ -248,12 +253,12 @@ Result<std::unique_ptr<ImportRecord>> record_import(BlockingClient& client, Impo
       return make_error(
           ErrorCode::kConflict,
           "table \"{}\" was rewritten after an unfinished import of these files, whose "
-          "rows would be added again. Delete those rows, and then the file {}\n"
+          "rows would be added again. Delete any such rows, and then the file {}\n"
           "Nothing was imported.",
           plan.table_name, (*record)->get_path().string());
     }
   }
-  if (!is_atomic) RETURN_IF_ERROR((*record)->record_partial_import(*plan.table));
+  if (!is_atomic) RETURN_IF_ERROR((*record)->record_write(*plan.table));
   if ((*record)->is_repetition())
     observer.report_notice("this repeats an unfinished import, whose rows are not added again");
   for (size_t index = 0; index < plan.converters.size(); ++index)
@@ -263,9 +268,10 @@ Result<std::unique_ptr<ImportRecord>> record_import(BlockingClient& client, Impo
 
 /// The message of an error says whether rows were written.
 Result<void> load_files(BlockingClient& client, const ImportPlan& plan, bool is_atomic,
-                        std::string_view retry_advice, const ProgressObserver& observer) {
+                        ImportRecord* record, std::string_view retry_advice,
+                        const ProgressObserver& observer) {
   if (is_atomic) {
-    const Result<void> loaded = load_atomically(client, plan, observer);
+    const Result<void> loaded = load_atomically(client, plan, record, observer);
     if (loaded) return {};
     return make_error(loaded.error().code, "{}\n{}", loaded.error().message,
                       loaded.error().code == ErrorCode::kOutcomeUnknown
@@ -328,7 +334,7 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
                  "the table was rewritten."
                : "The table has no primary key, so repeating the command would duplicate them.";
   }
-  RETURN_IF_ERROR(load_files(client, *plan, is_atomic, retry_advice, observer));
+  RETURN_IF_ERROR(load_files(client, *plan, is_atomic, record.get(), retry_advice, observer));
   if (const Result<void> removed = record ? record->remove_record() : Result<void>(); !removed)
     return add_context(removed.error(), "all rows were imported, but its record remains");
   return summary;

@@ -1,6 +1,8 @@
 """An import into a table without a primary key stores each row of its files exactly once."""
 
+import contextlib
 import os
+import signal
 import subprocess
 
 import nyala
@@ -238,6 +240,53 @@ def test_a_repetition_after_a_rewrite_is_rejected(cluster, connection, tmp_path,
     connection.execute(f"TRUNCATE {table}")
     cluster.run_command(*arguments)
     assert connection.execute(count_query).fetchone() == (row_count,)
+
+
+def test_a_commit_of_unknown_outcome_is_not_repeated_after_a_rewrite(
+    cluster, connection, tmp_path, state_directory
+):
+    row_count = 200_000
+    table, path = create_table(connection, "id int"), tmp_path / "rows.csv"
+    pd.DataFrame({"id": range(row_count)}).to_csv(path, index=False)
+    arguments = ["import", table, path]
+    command = [BUILD_DIRECTORY / "bin" / "nyala", *arguments, "--dir", cluster.directory]
+    # A hard link keeps the record as an import leaves it that is killed just after its commit.
+    link_path = tmp_path / "record"
+    while not link_path.exists():
+        connection.execute(f"TRUNCATE {table}")
+        with subprocess.Popen(command) as process:
+            while process.poll() is None and not link_path.exists():
+                for record_path in state_directory.glob("nyala/imports/*"):
+                    with contextlib.suppress(FileNotFoundError):
+                        link_path.hardlink_to(record_path)
+        assert process.returncode == 0
+    link_path.rename(record_path)
+    connection.execute(f"ALTER TABLE {table} ALTER id TYPE bigint")
+    assert_rejected(cluster, arguments, "was rewritten after an unfinished import")
+    assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (row_count,)
+
+
+def test_a_commit_that_a_rewrite_has_failed_can_be_repeated(
+    cluster, connection, tmp_path, state_directory
+):
+    row_count = 500_000
+    path = tmp_path / "rows.csv"
+    pd.DataFrame({"id": range(row_count)}).to_csv(path, index=False)
+    # An import that commits before the pause succeeds, and leaves no record.
+    while not any(state_directory.glob("nyala/imports/*")):
+        table = create_table(connection, "id int")
+        connection.execute(f"INSERT INTO {table} VALUES (-1)")
+        command = [BUILD_DIRECTORY / "bin" / "nyala", "import", table, path]
+        with subprocess.Popen([*command, "--dir", cluster.directory]) as process:
+            while process.poll() is None and not any(state_directory.glob("nyala/imports/*")):
+                pass
+            process.send_signal(signal.SIGSTOP)
+            try:
+                connection.execute(f"ALTER TABLE {table} ALTER id TYPE bigint")
+            finally:
+                process.send_signal(signal.SIGCONT)
+    cluster.run_command("import", table, path)
+    assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (row_count + 1,)
 
 
 def test_an_import_needs_no_state_directory(cluster, connection, write_file, state_directory):
