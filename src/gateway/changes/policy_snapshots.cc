@@ -6,8 +6,8 @@
 #include <algorithm>
 
 #include "gateway/backend_client.h"
-#include "gateway/catalog/history/change_log.h"
 #include "gateway/catalog/relation_table.h"
+#include "gateway/changes/policy_ddl.h"
 #include "gateway/changes/policy_tables.h"
 #include "gateway/postgres/error_bridge.h"
 
@@ -56,8 +56,8 @@ PolicySnapshots::PolicySnapshots(Relation relation, Timestamp since, Timestamp u
     return compare_snapshots(table, since_, until_) == TableHistory::kUnchanged;
   };
   // What DDL has changed for a body that is a string shows only when it runs for the rows.
-  const bool may_differ = policy.has_dynamic_sql || policy.uses_clock ||
-                          (policy.has_string_body && !get_changes_since(since_)->is_empty());
+  const bool may_differ =
+      policy.has_dynamic_sql || policy.uses_clock || may_ddl_affect_bodies(policy, since_);
   if (!may_differ && std::ranges::all_of(policy.tables, is_unchanged)) since_ = until_;
   for (const TableHandle& table : policy.tables) {
     leases_.push_back(get_backend_client().schedule_lease({table}, until_));

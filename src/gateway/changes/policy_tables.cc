@@ -33,7 +33,6 @@ namespace {
 struct References {
   List* relation_ids = NIL;
   List* function_ids = NIL;
-  bool has_string_body = false;
   bool uses_clock = false;
 };
 
@@ -95,7 +94,8 @@ void add_named_functions(const char* name, References& references) {
 }
 
 /// Returns true if `source` may run dynamic SQL.
-bool add_source_references(std::string_view source, References& references) {
+bool add_source_references(std::string_view source, References& references,
+                           absl::flat_hash_set<std::string>& body_words) {
   const std::string text = fmt::format("{} {}", source, absl::AsciiStrToLower(source));
   absl::flat_hash_set<std::string> words =
       absl::StrSplit(text, absl::ByAnyChar(" \t\n\r\f\v\"'()[],;:.+-*/<>=~!@#%^&|`?"));
@@ -109,7 +109,7 @@ bool add_source_references(std::string_view source, References& references) {
   }
   for (const std::string& word : words)
     pg_call([&] { add_named_functions(word.c_str(), references); });
-  references.has_string_body = true;
+  body_words.insert(words.begin(), words.end());
   for (const auto& relation : read_catalog_rows<FormData_pg_class>(RelationRelationId)) {
     if (relation.relpersistence == RELPERSISTENCE_TEMP || relation.relkind == RELKIND_INDEX ||
         !words.contains(NameStr(relation.relname))) {
@@ -124,7 +124,8 @@ bool add_source_references(std::string_view source, References& references) {
 }
 
 /// Returns true if the function may run dynamic SQL.
-bool add_function_references(Oid function_id, References& references) {
+bool add_function_references(Oid function_id, References& references,
+                             absl::flat_hash_set<std::string>& body_words) {
   const HeapTuple tuple = pg_call([&] { return SearchSysCacheCopy1(PROCOID, function_id); });
   if (tuple == nullptr) return false;
   const auto& fields = *static_cast<Form_pg_proc>(GETSTRUCT(tuple));
@@ -143,7 +144,7 @@ bool add_function_references(Oid function_id, References& references) {
     }
     return TextDatumGetCString(SysCacheGetAttrNotNull(PROCOID, tuple, Anum_pg_proc_prosrc));
   });
-  return *source != '\0' && add_source_references(source, references);
+  return *source != '\0' && add_source_references(source, references, body_words);
 }
 
 /// Returns false if `relation_id` is not a Nyala table.
@@ -167,13 +168,14 @@ PolicyTables follow_references(References references) {
   while (true) {
     if (function_index < list_length(references.function_ids)) {
       const Oid function_id = list_nth_oid(references.function_ids, function_index++);
-      result.has_dynamic_sql |= add_function_references(function_id, references);
+      result.has_dynamic_sql |= add_function_references(function_id, references, result.body_words);
+      result.reached_function_ids.push_back(function_id);
       continue;
     }
-    result.has_string_body = references.has_string_body;
     result.uses_clock = references.uses_clock;
     if (relation_index == list_length(references.relation_ids)) return result;
     const Oid relation_id = list_nth_oid(references.relation_ids, relation_index++);
+    result.reached_relation_ids.push_back(relation_id);
     if (!add_relation_references(relation_id, references)) continue;
     if (TableHandle table = open_stored_table(relation_id)) {
       result.tables.push_back(std::move(table));

@@ -1,6 +1,9 @@
 // Finds the tables that a table's row security policies read. Requires C++ mode.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
+#include <string>
 #include <vector>
 
 #include "client/table.h"
@@ -16,8 +19,12 @@ struct PolicyTables {
   std::vector<Oid> relation_ids;
   /// A function may compute its statements, and so read any other table.
   bool has_dynamic_sql = false;
-  /// A function's body is a string, whose names are resolved only when it runs.
-  bool has_string_body = false;
+  /// The words of the function bodies that are strings, whose names are resolved only when they
+  /// run.
+  absl::flat_hash_set<std::string> body_words;
+  /// All relations and functions that the search has reached, also views and built-in ones.
+  std::vector<Oid> reached_relation_ids;
+  std::vector<Oid> reached_function_ids;
   /// The result may depend on the time of the transaction.
   bool uses_clock = false;
 };

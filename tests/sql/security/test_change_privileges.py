@@ -327,6 +327,53 @@ def test_a_renamed_value_that_a_function_compares_fails_the_scan(gateway_pair):
         assert read_changes(session, since, take_timestamp(session)) == "72000"
 
 
+def test_unrelated_ddl_runs_no_policy_for_unchanged_rows(gateway_pair):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"""
+            {MEMBER_FUNCTION} LANGUAGE plpgsql
+                AS $$BEGIN RAISE NOTICE 'called'; RETURN $1 IN (SELECT price FROM u); END$$;
+            {ENABLE_POLICIES} CREATE POLICY p ON t USING (is_member(price))
+        """)
+        session = gateway_pair.open_role_session(1)
+        notices = []
+        session.add_notice_handler(notices.append)
+        since = take_timestamp(gateway_pair.owner)
+        for statement in [
+            "CREATE TABLE other (id int); GRANT SELECT ON other TO {name}",
+            "ALTER TABLE other RENAME TO renamed; CREATE VIEW shown AS SELECT 1",
+            "DROP TABLE renamed; GRANT INSERT ON u TO {name}",
+            "CREATE ROLE {name}_third",
+            "DROP ROLE {name}_third",
+        ]:
+            run_ddl(statement)
+            assert read_changes(session, since, take_timestamp(gateway_pair.owner)) == []
+            assert not notices, statement
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE u RENAME price TO other; ALTER TABLE u RENAME cost TO price",
+        "ALTER TABLE u DROP price; ALTER TABLE u ADD price int",
+        "ALTER TABLE u RENAME TO other; ALTER TABLE spare RENAME TO u",
+        "REVOKE SELECT ON u FROM {name}",
+        "DROP TABLE u",
+    ],
+)
+def test_ddl_on_the_table_of_a_function_fails_an_empty_scan(gateway_pair, statement):
+    with create_objects(gateway_pair) as run_ddl:
+        run_ddl(f"""
+            CREATE TABLE spare (price int); GRANT SELECT ON spare TO PUBLIC;
+            {MEMBER_FUNCTION} LANGUAGE plpgsql AS 'BEGIN RETURN $1 IN (SELECT price FROM u); END';
+            {ENABLE_POLICIES} CREATE POLICY p ON t USING (is_member(price))
+        """)
+        session = gateway_pair.open_role_session(1)
+        since = take_timestamp(session)
+        run_ddl(statement)
+        until = take_timestamp(gateway_pair.owner)
+        assert read_changes(session, since, until) in ("72000", "42501", "42P01")
+
+
 def test_a_reloaded_membership_table_reveals_no_earlier_change(gateway_pair):
     with create_objects(gateway_pair) as run_ddl:
         create_membership_policy(run_ddl)

@@ -13,6 +13,6 @@ no later query keeps an earlier membership either. After any DDL, a policy with 
 
 Treating every function as dynamic SQL would need no search, but each poll would read the whole table. A check at the scan cannot replace it, because a policy does not run if no row has changed.
 
-**Cost:** A full scan for the batch after any DDL. A policy's functions are planned again for each group of rows.
+**Cost:** A full scan for the batch after any DDL, [later only after related DDL](unrelated-ddl-stalls-policy-consumer.md). A policy's functions are planned again for each group of rows.
 
 **Test:** The policies of `test_changes_turn_the_visible_rows_of_since_into_those_of_until`, `test_no_plan_keeps_the_membership_of_a_change_scan` and `test_a_renamed_value_that_a_function_compares_fails_the_scan`.
