@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/catalog/catalog.h"
+#include "master/catalog/removed_producers.h"
 #include "master/catalog/table_change.h"
 
 namespace nyala {
@@ -60,6 +61,11 @@ void Catalog::adopt_table(const pb::CatalogEntry::AdoptTable& adoption, uint64_t
     clear_adopting_range(table, range);
     *range.mutable_tablets() = adopted.tablets();
     range.set_first_tablet_id(adopted.tablets(0).origin_id());
+    // The lost changes have saved the records of the tablets that these have replaced.
+    if (!adoption.has_creation()) {
+      add_lost_range(*table.mutable_removed_producers(), adopted.bounds(),
+                     {range.first_tablet_id() - 1}, {timestamp});
+    }
   }
   compact_initial_tables(table);
   for (const pb::TabletRecord& tablet : adoption.tablets()) adopt_tablet(tablet, table_id);

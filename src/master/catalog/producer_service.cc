@@ -1,9 +1,26 @@
 #include "master/catalog/producer_service.h"
 
+#include "common/version_gate.h"
 #include "master/catalog/removed_producers.h"
+#include "master/membership/skipped_tablets.h"
 #include "protocol/tserver_protocol.h"
 
 namespace nyala {
+namespace {
+
+/// Only the adoption of a table's tablets records that its producers' records are lost.
+bool may_lack_records(const Catalog& catalog, Coordinator& coordinator, TableId table_id) {
+  if (!catalog.predates_recovery({table_id.value}) ||
+      !coordinator.get_environment().get_version_gate().is_feature_enabled(
+          Feature::kTabletAdoption) ||
+      !may_have_skipped_tablets(catalog, coordinator.get_view(), table_id)) {
+    return false;
+  }
+  ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options());
+  return is_adoption_pending(catalog, coordinator.get_view(), load, table_id);
+}
+
+}  // namespace
 
 ProducerService::ProducerService(LeaderGate& gate, CatalogReplica& replica,
                                  Coordinator& coordinator)
@@ -42,6 +59,11 @@ void ProducerService::save_producers(const pb::SaveRemovedProducersRequest& requ
 
 void ProducerService::get_producer(const pb::GetRemovedProducerRequest& request,
                                    Reply<pb::GetRemovedProducerResponse> reply) {
+  if (may_lack_records(replica_.get_catalog(), coordinator_, {request.table_id()})) {
+    return reply(make_error(ErrorCode::kUnavailable,
+                            "table {} may have tablets that the recovery of the masters has missed",
+                            request.table_id()));
+  }
   const ClusterView& view = coordinator_.get_view();
   pb::GetRemovedProducerResponse response =
       find_removed_producer(replica_.get_catalog(), request, view.get_timestamp());

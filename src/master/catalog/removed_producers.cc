@@ -127,10 +127,15 @@ void add_removed_producers(pb::RemovedProducers& removed,
 
 void add_lost_tablet(pb::RemovedProducers& removed, const pb::TabletRecord& tablet, Timestamp now) {
   if (find_removed_tablet(removed, {tablet.tablet_id()}) != nullptr) return;
+  add_lost_range(removed, tablet.dropped_range(), {tablet.tablet_id()}, now);
+}
+
+void add_lost_range(pb::RemovedProducers& removed, const pb::RangeBounds& bounds,
+                    TabletId max_tablet_id, Timestamp now) {
   auto& tablets = *removed.mutable_lost_tablets();
   pb::RemovedTablet added;
-  added.set_tablet_id(tablet.tablet_id());
-  *added.mutable_range() = tablet.dropped_range();
+  added.set_tablet_id(max_tablet_id.value);
+  *added.mutable_range() = bounds;
   added.set_timestamp(now.value);
   const auto replaced = std::ranges::remove_if(tablets, [&](const pb::RemovedTablet& lost) {
     return !may_get_resends(lost, now) || (lost.tablet_id() <= added.tablet_id() &&

@@ -13,6 +13,9 @@ void add_removed_producers(pb::RemovedProducers& removed,
 /// For a dropped tablet that is deleted without its records. Any write of any producer to its range
 /// may then be a resend, until kRestartableClientWindow has passed.
 void add_lost_tablet(pb::RemovedProducers& removed, const pb::TabletRecord& tablet, Timestamp now);
+/// Like add_lost_tablet, for unknown tablets of `bounds` with IDs up to `max_tablet_id`.
+void add_lost_range(pb::RemovedProducers& removed, const pb::RangeBounds& bounds,
+                    TabletId max_tablet_id, Timestamp now);
 bool has_lost_records(const pb::RemovedProducers& removed, Timestamp now);
 bool overlaps_removed_range(const pb::RemovedProducers& removed, const pb::RangeBounds& bounds);
 /// Returns null if the tablet has not been saved.

@@ -7,6 +7,7 @@
 #include "master/catalog/unrecorded_row_security.h"
 #include "master/console/cluster_report.h"
 #include "master/membership/server_memory.h"
+#include "master/membership/skipped_tablets.h"
 #include "master/placement/placement.h"
 #include "master/split/tablet_counts.h"
 #include "protocol/ddl_entry.h"
@@ -72,6 +73,35 @@ Result<void> check_range_placement(const Catalog& catalog, Coordinator& coordina
   RETURN_IF_ERROR(check_server_count(load, replication_factor));
   // A truncation frees the space for its tablets.
   return change.has_add_range() ? check_placement_space(load, replication_factor) : Result<void>();
+}
+
+/// After a new range or a rewrite, the tablets of a range whose addition recovered masters have
+/// missed would count as removed.
+Result<void> check_missed_ranges(const Catalog& catalog, Coordinator& coordinator,
+                                 const pb::TableChange& change) {
+  if (!change.has_add_range() && !change.create_table().is_rewrite()) return {};
+  const auto table = catalog.find_table({change.table_id()}, change.table_name());
+  if (!table) return {};
+  const pb::TableDefinition& definition = (*table)->definition();
+  if (!definition.partition_schema().has_range_key_index() ||
+      !catalog.predates_recovery({definition.table_id()}) ||
+      !coordinator.get_environment().get_version_gate().is_feature_enabled(
+          Feature::kTabletAdoption)) {
+    return {};
+  }
+  ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options());
+  // A majority of replicas has each row, so fewer servers cannot have the only copies.
+  const size_t down_count = std::ranges::count_if(load.get_servers(), [](const ServerLoad& server) {
+    return !server.is_live && !is_server_lost(*server.record);
+  });
+  if (2 * down_count <= definition.replication_factor() &&
+      !is_adoption_pending(catalog, coordinator.get_view(), load, {definition.table_id()})) {
+    return {};
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "table \"{}\" may have a range that the recovery of the masters has missed: "
+                    "start or decommission the tablet servers that are down, and try again",
+                    definition.name());
 }
 
 /// Until a dropped range is fenced, the table's tablets accept only the definition from before the
@@ -260,6 +290,10 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   size_t default_table_count = 0;
   for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
     if (const auto checked = check_range_placement(replica_.get_catalog(), coordinator_, change);
+        !checked) {
+      return reply(std::unexpected(checked.error()));
+    }
+    if (const auto checked = check_missed_ranges(replica_.get_catalog(), coordinator_, change);
         !checked) {
       return reply(std::unexpected(checked.error()));
     }

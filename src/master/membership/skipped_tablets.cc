@@ -1,6 +1,7 @@
 #include "master/membership/skipped_tablets.h"
 
 #include <algorithm>
+#include <set>
 
 #include "master/membership/table_adoption.h"
 #include "master/split/split_adoption.h"
@@ -38,6 +39,11 @@ class SkippedTabletPlanner {
       remove_tablet(tablet_id, {view_.get_tablet(tablet_id).description->table().table_id()});
   }
 
+  /// Requires plan_tablets. False once `table_id` can gain no tablet that has been reported.
+  bool is_adoption_pending(TableId table_id) const {
+    return !is_complete_ || has_opening_tablet_ || pending_table_ids_.contains(table_id);
+  }
+
  private:
   /// Returns false while a replica can add to the tablet's description.
   bool request_description(TabletId tablet_id) {
@@ -50,7 +56,15 @@ class SkippedTabletPlanner {
         source = &replica;
       }
     }
-    if (source == nullptr) return true;
+    if (source == nullptr) {
+      const auto is_opening = [this](const ReplicaView& replica) {
+        return replica.state == pb::REPLICA_STATE_OPENING &&
+               view_.is_server_live(replica.server_id);
+      };
+      has_opening_tablet_ |=
+          !tablet.description && std::ranges::any_of(tablet.replicas, is_opening);
+      return true;
+    }
     if (++description_count_ <= kMaxDescriptionsPerPass) {
       pb::TabletCommand& command = plan_.commands.emplace_back(source->server_id).command;
       command.set_tablet_id(tablet_id.value);
@@ -86,11 +100,24 @@ class SkippedTabletPlanner {
       remove_tablet(tablet_id, table_id);
       return true;
     });
+    if (std::ranges::any_of(tablet_ids, [this](TabletId id) { return may_elect_leader(id); }))
+      pending_table_ids_.insert(table_id);
     if (!are_descendants_removed || !is_complete_ || catalog_.has_unfenced_tablets(table_id))
       return;
     auto adoption = plan_table_adoption(catalog_, view_, table, is_range_removed, tablet_ids);
-    if (adoption && is_committed(*adoption))
-      *plan_.update.add_adopted_tables() = *std::move(adoption);
+    if (!adoption || !is_committed(*adoption)) return;
+    *plan_.update.add_adopted_tables() = *std::move(adoption);
+    pending_table_ids_.insert(table_id);
+  }
+
+  /// True if no leader has described the tablet, and a majority of its voters is not lost.
+  bool may_elect_leader(TabletId tablet_id) {
+    const TabletView& tablet = view_.get_tablet(tablet_id);
+    if (is_tablet_open(tablet) || is_tablet_removed(tablet_id)) return false;
+    const ServerList voters = load_.list_voters(tablet.newest_membership);
+    const size_t lost_count = std::ranges::count_if(
+        voters, [](const ServerLoad* voter) { return is_server_lost(*voter->record); });
+    return 2 * lost_count < voters.size();
   }
 
   /// True if the lost changes may have added the range of `tablet_id` to `table`, and not removed
@@ -158,6 +185,9 @@ class SkippedTabletPlanner {
   size_t description_count_ = 0;
   /// No requested description is outstanding.
   bool is_complete_ = true;
+  /// A tablet can be described only once its replica has opened.
+  bool has_opening_tablet_ = false;
+  std::set<TableId> pending_table_ids_;
 };
 
 }  // namespace
@@ -175,6 +205,14 @@ void plan_skipped_tablets(const Catalog& catalog, const ClusterView& view, Clust
     if (origin_id && origin_id.value < catalog.get_skipped_ids().get_ranges().begin()->first)
       plan.update.add_retired_skipped_ids(tablet_id.value);
   }
+}
+
+bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
+                         TableId table_id) {
+  ReconciliationPlan plan;
+  SkippedTabletPlanner planner(catalog, view, load, plan);
+  planner.plan_tablets(plan_split_adoptions(catalog, view, load, plan.update));
+  return planner.is_adoption_pending(table_id);
 }
 
 bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id) {

@@ -11,6 +11,11 @@ namespace nyala {
 void plan_skipped_tablets(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
                           bool can_adopt_tablets, ReconciliationPlan& plan);
 
+/// True if `table_id` may still adopt a tablet that a server has reported. Requires
+/// Feature::kTabletAdoption.
+bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
+                         TableId table_id);
+
 /// True if a live server has a tablet with a skipped ID that may belong to `table_id`.
 bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id);
 

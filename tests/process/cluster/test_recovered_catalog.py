@@ -5,9 +5,12 @@ import subprocess
 from contextlib import contextmanager
 from pathlib import Path
 
+import nyala
 import psycopg
+import pytest
 from cluster_control import wait_until
 from process.cluster.checked_load import get_cluster_status, wait_until_healthy
+from process.cluster.test_lost_replicas import send_increment
 from sql.statements import try_statement
 
 LOST_MASTERS = ["master-0", "master-2"]
@@ -345,3 +348,64 @@ def test_missed_partitions_lose_no_rows(create_cluster):
                 session.execute(f"INSERT INTO {name} VALUES (21, 1)")
         finally:
             survivor.kill()
+
+
+@pytest.mark.parametrize(
+    ("statement", "rows"),
+    [("TRUNCATE totals", []), ("ALTER TABLE totals ALTER total SET NOT NULL", [(1, 5)])],
+)
+def test_a_resend_has_no_effect_after_a_missed_replacement(create_cluster, statement, rows):
+    cluster = create_cluster(tservers=1, memory_limit="256MiB")
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TABLE totals (id int PRIMARY KEY, total int) WITH (tablets = 1)")
+    send_increment(cluster)
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute(statement)
+    with recover_masters(cluster, command) as session:
+        assert session.execute("TABLE totals").fetchall() == rows
+        with pytest.raises(nyala.WriteError, match="OUTCOME_UNKNOWN"):
+            send_increment(cluster)
+        assert session.execute("TABLE totals").fetchall() == rows
+        session.execute("INSERT INTO totals VALUES (2, 1)")
+        cluster.run_command("recover", "--accept-resends")
+        send_increment(cluster, key=3, client_id=8)
+        assert session.execute("TABLE totals ORDER BY id").fetchall() == [*rows, (2, 1), (3, 5)]
+
+
+ADD_TRIPS_PARTITION = "CREATE TABLE trips_0 PARTITION OF trips FOR VALUES FROM (0) TO (100)"
+
+
+@contextmanager
+def recover_without_server_of_missed_partition(create_cluster):
+    """Yields the cluster and a session. tserver-2 is down, and has some of the 100 trips."""
+    cluster = create_cluster(memory_limit="256MiB")
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute(
+        "CREATE TABLE trips (id int, day int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day) "
+        "WITH (tablets = 6, replication_factor = 1)"
+    )
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute(ADD_TRIPS_PARTITION)
+    session.execute("INSERT INTO trips SELECT day, day FROM generate_series(0, 99) day")
+    cluster.stop_nodes("tserver-2")
+    with start_recovery(cluster, command) as survivor:
+        try:
+            yield cluster, connect_to_new_gateway(cluster)
+        finally:
+            survivor.kill()
+
+
+def test_no_partition_replaces_a_missed_one_whose_server_is_down(create_cluster):
+    with recover_without_server_of_missed_partition(create_cluster) as (cluster, session):
+        for statement in (ADD_TRIPS_PARTITION, "ALTER TABLE trips ALTER id TYPE bigint"):
+            with pytest.raises(psycopg.Error, match="may have a range that the recovery"):
+                session.execute(statement)
+        cluster.start_nodes("tserver-2", wait=False)
+        wait_until(lambda: try_statement(session, "SELECT count(*) FROM trips") == [(100,)], 60)
+        session.execute("CREATE TABLE trips_1 PARTITION OF trips FOR VALUES FROM (100) TO (200)")

@@ -314,5 +314,28 @@ TEST_F(UnlistedTabletTest, no_range_is_added_or_truncated_that_cannot_be_placed)
   EXPECT_TRUE(insert_rows(open_table("events"), 100, 100));
 }
 
+TEST_F(UnlistedTabletTest, no_range_is_added_until_a_missed_one_has_a_majority) {
+  start_cluster(1, 3);
+  pb::TableChange creation = make_create_table("events", 1);
+  creation.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);
+  check_ok(change_table(creation));
+  save_master_image();
+  const auto add_range = [this](int64_t lower) {
+    pb::TableChange addition = make_truncation();
+    *addition.mutable_add_range() = make_range(lower, lower + 100);
+    return change_table(addition, 5s);
+  };
+  check_ok(add_range(0));
+  check_ok(insert_rows(open_table("events"), 0, 100));
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  recover_master();
+  for (const int64_t lower : {100, 0}) EXPECT_FALSE(add_range(lower));
+  run_for(1min);
+  check_ok(get_tserver(1).start_server());
+  run_for(1min);
+  check_ok(add_range(100));
+  EXPECT_EQ(count_rows(open_table("events")), 100);
+}
+
 }  // namespace
 }  // namespace nyala

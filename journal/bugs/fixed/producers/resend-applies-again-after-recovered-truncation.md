@@ -18,7 +18,7 @@
 
 A review found that a session which had been blocked then asked the masters before every write. Its first lookup after the block now ends that.
 
-**What remains.** A restart from a survivor discards writes with their records, so their resends apply, once. Recovered masters lack the records of the truncations that they have missed.
+**What remains.** A restart from a survivor discards writes with their records, so their resends apply, once. Truncations that recovered masters have missed are [a bug of their own](resend-applies-again-after-missed-truncation.md).
 
 **Cost.** New client IDs are blocked in that range too. Clients of 0.5.0 may be blocked in the whole table. It needs cluster version 6.
 

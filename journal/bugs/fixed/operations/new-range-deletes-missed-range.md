@@ -1,0 +1,18 @@
+# A new range deleted the rows of a range that recovered masters had missed
+
+**Found by.** The author of [the adoption of missed ranges](recovered-masters-delete-added-range.md), by reading. A second reader reproduced it.
+
+**Symptom.** The survivor had missed a partition with 100 rows, and one of its servers was down. The partition was created again, and the server returned. The table had no rows.
+
+**Cause.** An unlisted tablet that overlaps a listed range, or is older than all of them, counts as removed. So any new range could delete it, and so could a rewrite.
+
+**Fix.** A range-partitioned table from before the recovery rejects new ranges and rewrites while it may still adopt a tablet: one that a server has reported and whose majority is not lost,
+or an unreported one, if as many servers are down as a majority of its replicas.
+
+Keeping such tablets as `recovered_N` would also cover unknown servers. It was not built, because the catalog does not record whether a range was added or truncated.
+
+**What remains.** The masters cannot know of a range whose replicas are all on servers that are down and whose registration they have missed too. The check needs cluster version 6, so finalize a missed upgrade again before adding a range.
+
+**Cost.** Such a table rejects those changes, and the truncation of one partition, whenever that many servers are down, also long after the recovery. With one replica, one server is enough.
+
+**Test.** `test_no_partition_replaces_a_missed_one_whose_server_is_down` in `tests/process/cluster/test_recovered_catalog.py`, and `no_range_is_added_until_a_missed_one_has_a_majority` in `tests/scenario/master/unlisted_tablet_test.cc`.
