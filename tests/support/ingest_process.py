@@ -11,9 +11,14 @@ from cluster_control import BUILD_DIRECTORY, poll_until
 class IngestProcess:
     """`nyala ingest ARGUMENTS` on `cluster`. As a context manager, it kills the process."""
 
-    def __init__(self, cluster, *arguments):
+    def __init__(self, cluster, *arguments, masters=None):
         program = BUILD_DIRECTORY / "bin" / "nyala"
-        options = ["--dir", cluster.directory, "--report-interval=0.1"]
+        options = ["--report-interval=0.1"]
+        if masters:
+            credentials = cluster.directory / "credentials" / "admin"
+            options += ["--masters", masters, "--credentials", credentials]
+        else:
+            options += ["--dir", cluster.directory]
         self.command = list(map(str, [program, "ingest", *arguments, *options]))
         self.output_path = Path(tempfile.mkdtemp(dir=cluster.scratch_directory)) / "output"
         self.start_process()

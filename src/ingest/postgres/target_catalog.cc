@@ -3,12 +3,16 @@
 #include <fmt/ranges.h>
 
 #include <ranges>
+#include <set>
 
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/table_names.h"
 
 namespace nyala {
 namespace {
+
+/// Covers an election of the masters.
+constexpr std::chrono::seconds kPollTimeout(5);
 
 /// Returns the schema and the relation. Requires that the latter has no dot.
 std::pair<std::string, std::string> split_table_name(const std::string& name) {
@@ -46,11 +50,12 @@ Result<TableHandle> TargetCatalog::open_table(TableId id) {
   return table;
 }
 
-Result<TextRows> TargetCatalog::execute_sql(const std::string& statements) {
+Result<TextRows> TargetCatalog::execute_sql(const std::string& statements,
+                                            const std::function<Result<void>()>& on_wait) {
   if (!connection_) {
     ASSIGN_OR_RETURN(connection_, PostgresConnection::open_connection(gateway_));
   }
-  return connection_->execute_sql(statements);
+  return connection_->execute_sql(statements, on_wait);
 }
 
 Result<TableHandle> TargetCatalog::create_staging_table(const SourceTable& table,
@@ -133,10 +138,42 @@ Result<void> TargetCatalog::check_names_on_tablets(std::span<const TableHandle> 
   return {};
 }
 
+Result<bool> TargetCatalog::find_names_on_gateway(std::span<const TableHandle> tables) {
+  std::set<std::string> sql_names;
+  for (const TableHandle& table : tables) {
+    const auto [schema_name, name] = split_table_name(table->name);
+    sql_names.insert(quote_literal(quote_identifier(schema_name) + '.' + quote_identifier(name)));
+  }
+  const auto deadline = std::chrono::steady_clock::now() + kPollTimeout;
+  const Result<TextRows> missing_names =
+      execute_sql(fmt::format("SELECT FROM unnest(ARRAY[{}]) name WHERE to_regclass(name) IS NULL",
+                              fmt::join(sql_names, ", ")),
+                  [&] -> Result<void> {
+                    if (std::chrono::steady_clock::now() < deadline) return {};
+                    return make_error(ErrorCode::kTimedOut, "the gateway has not answered in {}s",
+                                      kPollTimeout.count());
+                  });
+  if (!missing_names) connection_.reset();
+  return missing_names.transform([](const TextRows& rows) { return rows.empty(); });
+}
+
+Result<void> TargetCatalog::check_names_without_masters(
+    const std::map<uint32_t, TableHandle>& tables, std::span<const TableHandle> written_tables) {
+  if (written_tables.empty()) return {};
+  // The tablets show a reused name. A rename succeeds once the gateways have applied it, even if no
+  // tablet is reachable.
+  RETURN_IF_ERROR(check_names_on_tablets(written_tables));
+  ASSIGN_OR_RETURN(const bool has_names, sink_.retry_operation([&] -> Result<bool> {
+    Result<bool> found = find_names_on_gateway(written_tables);
+    if (found || found.error().code == ErrorCode::kCancelled) return found;
+    if (fetch_catalog_version(kPollTimeout)) return false;
+    return make_error(ErrorCode::kUnavailable, "no master answers, and {}", found.error().message);
+  }));
+  return has_names ? Result<void>() : check_table_names(tables);
+}
+
 Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandle>& tables,
                                              std::span<const TableHandle> written_tables) {
-  // The timeout covers an election of the masters.
-  constexpr std::chrono::seconds kPollTimeout(5);
   constexpr std::chrono::milliseconds kProbeWait(20);
   if (tables.empty()) return {};
   BlockingClient& client = sink_.get_client();
@@ -144,7 +181,7 @@ Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandl
     const auto deadline = std::chrono::steady_clock::now() + kProbeWait;
     client.wait_until(
         [&] { return pending_probe_.expired() || std::chrono::steady_clock::now() >= deadline; });
-    if (!pending_probe_.expired()) return check_names_on_tablets(written_tables);
+    if (!pending_probe_.expired()) return check_names_without_masters(tables, written_tables);
   }
   const Result<uint64_t> version = fetch_catalog_version(kPollTimeout);
   if (!version && is_transient_error(version.error())) {
@@ -152,7 +189,7 @@ Result<void> TargetCatalog::poll_table_names(const std::map<uint32_t, TableHandl
     pending_probe_ = probe;
     client.get_async_client().open_table(sink_.get_position_table().id,
                                          [probe](const Result<TableHandle>&) {});
-    return check_names_on_tablets(written_tables);
+    return check_names_without_masters(tables, written_tables);
   }
   RETURN_IF_ERROR(version);
   return *version == checked_catalog_version_ ? Result<void>() : check_table_names(tables);

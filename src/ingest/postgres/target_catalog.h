@@ -24,17 +24,22 @@ class TargetCatalog {
   /// kUnavailable if a user has dropped or renamed one of `tables`.
   Result<void> check_table_names(const std::map<uint32_t, TableHandle>& tables);
   /// The same, but while the masters are unavailable, it checks only `written_tables`, and waits
-  /// only if the definition of one has changed.
+  /// only if the definition of one has changed, or if the gateway is unavailable too.
   Result<void> poll_table_names(const std::map<uint32_t, TableHandle>& tables,
                                 std::span<const TableHandle> written_tables = {});
 
  private:
   Result<void> check_names_on_tablets(std::span<const TableHandle> tables);
+  /// False if the gateway's catalog lacks the name of one of `tables`.
+  Result<bool> find_names_on_gateway(std::span<const TableHandle> tables);
+  Result<void> check_names_without_masters(const std::map<uint32_t, TableHandle>& tables,
+                                           std::span<const TableHandle> written_tables);
   Result<uint64_t> fetch_catalog_version(Duration timeout);
   /// kUnavailable if a user has dropped it.
   Result<TableHandle> open_table(TableId id);
   /// Runs `statements` in one transaction.
-  Result<TextRows> execute_sql(const std::string& statements);
+  Result<TextRows> execute_sql(const std::string& statements,
+                               const std::function<Result<void>()>& on_wait = {});
   /// Names the primary key after the table's final name, unless that name is in use.
   Result<std::string> make_constraint_clause(const SourceTable& table);
   std::string make_column_recovery(const IngestState& state, const SourceTable& source,
@@ -43,7 +48,7 @@ class TargetCatalog {
   ChangeSink& sink_;
   const PostgresEndpoint& gateway_;
   const ObjectNames& names_;
-  /// Opened on demand, because the stream needs no gateway.
+  /// Opened on demand, because the stream needs no gateway while the masters are available.
   std::optional<PostgresConnection> connection_;
   /// That of the last successful check_table_names.
   std::optional<uint64_t> checked_catalog_version_;

@@ -10,4 +10,4 @@
 
 **Cost.** One call to the masters before the command fails.
 
-**Test.** `test_table_that_is_dropped_during_a_reload_is_copied_again` in `tests/process/ingest/postgres/test_stalled_streams.py`.
+**Test.** `test_table_that_is_dropped_during_a_reload_is_copied_again` and `test_table_that_is_lost_after_the_listing_is_copied_again` in `tests/process/ingest/postgres/test_stalled_streams.py`.

@@ -50,7 +50,7 @@ class Replication:
             f"DROP PUBLICATION {self.name}; CREATE PUBLICATION {self.name} {definition}"
         )
 
-    def start_ingest(self, *flags, user="postgres"):
+    def start_ingest(self, *flags, user="postgres", masters=None):
         arguments = [
             "--source",
             f"{self.source_dsn} user={user}",
@@ -58,7 +58,11 @@ class Replication:
             self.name,
             *flags,
         ]
-        return self._exit_stack.enter_context(IngestProcess(self.cluster, "postgres", *arguments))
+        if masters:
+            arguments += ["--dsn", self._target_dsn]
+        return self._exit_stack.enter_context(
+            IngestProcess(self.cluster, "postgres", *arguments, masters=masters)
+        )
 
     def start_following(self):
         process = self.start_ingest()

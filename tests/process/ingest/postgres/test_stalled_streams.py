@@ -6,11 +6,12 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 
 import pytest
 from postgres_server import run_postgres_server
 from process.ingest.postgres.replication import open_replication
+from sql.tcp_proxy import TcpProxy
 
 pytestmark = pytest.mark.slow
 
@@ -204,6 +205,81 @@ def test_table_that_is_renamed_before_an_outage_keeps_its_rows(create_cluster, p
         cluster.resume_nodes("master-0")
         process.wait_until(lambda: replication.list_target_tables() == ["archive", "t"])
         assert replication.run_on_target("TABLE archive") == [(1,)]
+
+
+@pytest.mark.parametrize("has_gateway", [True, False])
+def test_rename_that_no_tablet_has_received_keeps_the_rows(
+    create_cluster, private_server, has_gateway
+):
+    cluster = create_cluster(
+        "--master-flag=--replication-factor=1", masters=1, tservers=1, memory_limit="256MiB"
+    )
+    with open_replication(cluster, private_server) as replication:
+        # With a primary key, the rename changes the table's rules, and fails without its tablets.
+        replication.run_on_source("CREATE TABLE t (id int); INSERT INTO t VALUES (1)")
+        replication.replace_publication("FOR TABLE t")
+        replication.start_following().stop_process()
+        # The tables stay on tserver-0, and the other servers issue the timestamp of the rename.
+        cluster.run_command("balance", "pause")
+        cluster.start_cluster(tservers=3)
+        process = replication.start_ingest("--request-timeout=2")
+        process.wait_for_output("following")
+        process.send_signal(signal.SIGSTOP)
+        cluster.kill_nodes("tserver-0")
+        replication.run_on_target(
+            "SET nyala.commit_timeout = '15s'", "ALTER TABLE t RENAME TO archive"
+        )
+        cluster.kill_nodes("master-0")
+        cluster.start_nodes("tserver-0", wait=False)
+        paused_names = [] if has_gateway else ["gateway-0"]
+        cluster.send_signal(signal.SIGSTOP, *paused_names)
+        replication.run_on_source("INSERT INTO t VALUES (2)")
+        retry_count = process.read_output().count("retrying")
+        process.send_signal(signal.SIGCONT)
+        process.wait_until(
+            lambda: (
+                process.read_output().count("retrying") > retry_count
+                or "events=1 " in process.read_output()
+            )
+        )
+        cluster.send_signal(signal.SIGCONT, *paused_names)
+        cluster.start_nodes("master-0")
+        process.wait_until(lambda: replication.list_target_tables() == ["archive", "t"])
+        assert replication.run_on_target("TABLE archive") == [(1,)]
+
+
+@pytest.mark.parametrize("statement", ["DROP TABLE t", "ALTER TABLE t RENAME TO archive"])
+def test_table_that_is_lost_after_the_listing_is_copied_again(
+    create_cluster, private_server, statement
+):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
+    with (
+        open_replication(cluster, private_server) as replication,
+        closing(TcpProxy(cluster.get_node("master-0")["address"])) as proxy,
+    ):
+        replication.run_on_source("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)")
+        replication.start_following().stop_process()
+        # Its definition makes the listing of the tables longer than all earlier responses together.
+        columns = ", ".join(f"column_{index:055} int" for index in range(900))
+        replication.run_on_target(f"CREATE TABLE public.wide ({columns})")
+        received_bytes = 0
+        has_run_statement = threading.Event()
+
+        def run_statement_during_listing(data):
+            nonlocal received_bytes
+            received_bytes += len(data)
+            if received_bytes > 40_000 and not has_run_statement.is_set():
+                replication.run_on_target(statement)
+                has_run_statement.set()
+
+        proxy.on_response = run_statement_during_listing
+        process = replication.start_ingest(masters=proxy.address)
+        process.wait_until(has_run_statement.is_set)
+        replication.run_on_source("INSERT INTO t VALUES (2)")
+        process.wait_until(lambda: "t" in replication.list_target_tables())
+        process.wait_until(lambda: replication.run_on_target("TABLE t ORDER BY id") == [(1,), (2,)])
+        if "archive" in statement:
+            assert replication.run_on_target("TABLE archive") == [(1,)]
 
 
 def test_altered_table_takes_changes_without_the_masters(create_cluster, private_server):
