@@ -275,10 +275,20 @@ void ChangeSink::discard_staged_changes() {
 }
 
 Result<SinkResult> ChangeSink::attempt_commit(const ChangeBuffer& changes,
-                                              const SourcePositions& positions) {
+                                              const SourcePositions& positions,
+                                              const TableHandle& unverified_table) {
   if (staging_error_) return std::unexpected(*staging_error_);
   for (const ChangeGroup& group : changes.get_groups())
     RETURN_IF_ERROR(add_batch(group.table, group.batch, group.requires_existing_rows));
+  if (unverified_table) {
+    // A commit would resend the rows under the newest definition.
+    RETURN_IF_ERROR(client_->stage_writes(*transaction_));
+    if (client_->get_async_client().get_newest_table(unverified_table)->schema.version !=
+        unverified_table->schema.version) {
+      return make_error(ErrorCode::kSchemaMismatch, "table {:?} was altered",
+                        unverified_table->name);
+    }
+  }
   const Token token = draw_token();
   for (const auto& [partition, position] : positions)
     RETURN_IF_ERROR(add_position_write(partition, /*is_guarded=*/true, token, &position));
@@ -326,10 +336,11 @@ SinkResult ChangeSink::release_claims(const SourcePositions& positions) {
 }
 
 Result<SinkResult> ChangeSink::commit_changes(const ChangeBuffer& changes,
-                                              const SourcePositions& positions) {
+                                              const SourcePositions& positions,
+                                              const TableHandle& unverified_table) {
   const bool can_repeat = !has_staged_changes_;
   return retry_operation([&] -> Result<SinkResult> {
-    Result<SinkResult> result = attempt_commit(changes, positions);
+    Result<SinkResult> result = attempt_commit(changes, positions, unverified_table);
     discard_staged_changes();
     if (result) return result;
     const ErrorCode code = result.error().code;

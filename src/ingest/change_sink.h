@@ -86,7 +86,10 @@ class ChangeSink {
   void discard_staged_changes();
   /// Commits the staged changes, `changes` and `positions` atomically, and resolves an unknown
   /// outcome. Requires at least one position, and that their partitions are claimed.
-  Result<SinkResult> commit_changes(const ChangeBuffer& changes, const SourcePositions& positions);
+  /// With `unverified_table`, the outcome is kAborted if the client must replace that definition
+  /// for the tablets to accept `changes`. That takes one more round trip.
+  Result<SinkResult> commit_changes(const ChangeBuffer& changes, const SourcePositions& positions,
+                                    const TableHandle& unverified_table = nullptr);
   /// Commits the position of a claimed partition together with DDL. After an error, the outcome is
   /// unknown, and the partition must be claimed again.
   Result<void> commit_in_sql(const std::string& partition, const SourcePosition& position,
@@ -139,7 +142,8 @@ class ChangeSink {
   /// Keeps a failure that a repetition can overcome for the commit.
   Result<void> record_staging_result(Result<void> result);
   /// A transient error means that the attempt had no effect.
-  Result<SinkResult> attempt_commit(const ChangeBuffer& changes, const SourcePositions& positions);
+  Result<SinkResult> attempt_commit(const ChangeBuffer& changes, const SourcePositions& positions,
+                                    const TableHandle& unverified_table);
   /// Finds the outcome of the attempt that would have written `token`.
   Result<SinkResult> resolve_attempt(const SourcePositions& positions, Token token,
                                      const Error& cause);

@@ -180,7 +180,7 @@ MessageWriter::DecodedBatch MessageWriter::decode_messages(std::span<const Kafka
 }
 
 Result<SinkResult> MessageWriter::commit_batch(std::span<const KafkaMessage> messages,
-                                               DecodedBatch& batch) {
+                                               DecodedBatch& batch, bool is_table_current) {
   Result<FailureReasons> outdated =
       find_outdated_deletions(sink_, target_.table, batch.changes, batch.uncertain_indexes);
   if (!outdated && is_table_change(outdated.error().code))
@@ -195,7 +195,13 @@ Result<SinkResult> MessageWriter::commit_batch(std::span<const KafkaMessage> mes
     position.target = get_position_target();
     positions[format_as(partition)] = encode_kafka_position(position, has_details);
   }
-  return sink_.commit_changes(batch.changes, positions);
+  // The tablets reject a definition in which an enum value has a former label.
+  const bool may_have_former_labels =
+      !is_table_current &&
+      std::ranges::any_of(target_.table->sql_rules.column_types,
+                          [](const auto& type) { return !type.enum_values.empty(); });
+  return sink_.commit_changes(batch.changes, positions,
+                              may_have_former_labels ? target_.table : nullptr);
 }
 
 Result<void> MessageWriter::add_corrections(std::span<const KafkaMessage> messages,
@@ -235,7 +241,7 @@ Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> m
       corrections = {};
       continue;
     }
-    ASSIGN_OR_RETURN(SinkResult result, commit_batch(messages, batch));
+    ASSIGN_OR_RETURN(SinkResult result, commit_batch(messages, batch, is_table_current));
     if (result.outcome == SinkOutcome::kRejected) {
       const Result<void> corrected = add_corrections(messages, batch, result, corrections);
       if (!corrected && !is_table_change(corrected.error().code)) RETURN_IF_ERROR(corrected);

@@ -54,7 +54,8 @@ class MessageWriter {
                                const KafkaPositions& positions, const BatchCorrections& corrections,
                                size_t part_count) const;
   /// Adds the dead letters and the positions to `batch`, and commits it.
-  Result<SinkResult> commit_batch(std::span<const KafkaMessage> messages, DecodedBatch& batch);
+  Result<SinkResult> commit_batch(std::span<const KafkaMessage> messages, DecodedBatch& batch,
+                                  bool is_table_current);
   Result<void> add_corrections(std::span<const KafkaMessage> messages, const DecodedBatch& batch,
                                const SinkResult& rejection, BatchCorrections& corrections);
   void report_commit(std::span<const KafkaMessage> messages, const FailureReasons& reasons);

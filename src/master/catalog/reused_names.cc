@@ -95,7 +95,7 @@ bool ReusedNames::update_enum_labels(TableId table_id, const pb::SqlRules& rules
     }
   }
   table.enum_labels = std::move(labels);
-  return has_reused_label;
+  return has_reused_label || table.enum_rename_position == position;
 }
 
 std::map<std::string, uint64_t> ReusedNames::list_lost_names(TableId table_id) const {

@@ -14,7 +14,7 @@ namespace nyala {
 class ReusedNames {
  public:
   /// Call it for each entry of the log, in order. Returns the tables that have lost a former name
-  /// to another table, or the former name of a column or an enum value to another one.
+  /// to another table, the former name of a column to another one, or the label of an enum value.
   std::set<TableId> add_entry(const pb::DdlEntry& entry);
   /// Returns the position of the last entry in which another table gave up a name that this one was
   /// renamed to, or in which a column got another column's former name, or 0.
@@ -41,7 +41,7 @@ class ReusedNames {
   /// Adds the other tables that once had `name` to `outdated_ids`, the first time that it is taken.
   void take_table_name(TableId table_id, const std::string& name, uint64_t position,
                        std::set<TableId>& outdated_ids);
-  /// Returns true if a label denotes another value than before.
+  /// Returns true if a label was renamed, or denotes another value than before.
   bool update_enum_labels(TableId table_id, const pb::SqlRules& rules, uint64_t position);
 
   /// By name, the position at which each table last gave it up.

@@ -5,8 +5,9 @@ import time
 from itertools import pairwise
 
 import pytest
-from cluster_control import run_nyala
+from cluster_control import run_nyala, wait_until
 from kafka_cluster import KafkaCluster
+from sql.client_programs import run_program
 
 pytestmark = pytest.mark.slow
 
@@ -167,6 +168,69 @@ def test_restored_positions_need_the_table_of_their_backup(
         assert stream.list_rows() == [(0,), (1,), (2,)]
 
 
+def create_dumped_stream(create_cluster, create_stream, directory, definition):
+    """Writes the dumps `earlier` and `later`, and moves the stream to an empty cluster."""
+    source, target = (
+        create_cluster(masters=1, tservers=1, memory_limit="256MiB") for _ in range(2)
+    )
+    stream = create_stream(source, definition)
+    for key, name in enumerate(["earlier", "later"]):
+        stream.ingest_messages([{"id": key}])
+        run_program("pg_dump", "-Fc", "-f", directory / name, source.get_dsn())
+    stream.cluster, stream.connection = target, target.open_connection()
+    return stream
+
+
+def restore_dump(stream, path, *flags):
+    run_program("pg_restore", "-d", stream.cluster.get_dsn(), *flags, path)
+
+
+@pytest.mark.parametrize("definition", ["(id int)", "(id int PRIMARY KEY)"])
+@pytest.mark.parametrize("flag", ["--jobs=1", "--jobs=3", "--single-transaction"])
+def test_dumped_positions_continue_in_the_table_of_their_dump(
+    create_cluster, create_stream, tmp_path, definition, flag
+):
+    stream = create_dumped_stream(create_cluster, create_stream, tmp_path, definition)
+    restore_dump(stream, tmp_path / "later", flag)
+    stream.ingest_messages([{"id": 2}])
+    assert stream.list_rows() == [(0,), (1,), (2,)]
+    restore_dump(stream, tmp_path / "earlier", "--clean", flag)
+    for statement in [
+        "ALTER TABLE $table ALTER id TYPE bigint",
+        "CREATE TABLE $table_copy AS TABLE $table",
+        "DROP TABLE $table; ALTER TABLE $table_copy RENAME TO $table",
+    ]:
+        stream.run_sql(statement)
+    stream.ingest_messages([])
+    assert stream.list_rows() == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("replacement", ["earlier_dump", "new_table", "renamed_table", "omitted"])
+def test_dumped_positions_reject_a_later_table(
+    create_cluster, create_stream, tmp_path, replacement
+):
+    stream = create_dumped_stream(create_cluster, create_stream, tmp_path, "(id int)")
+    if replacement == "omitted":
+        list_path = tmp_path / "list"
+        entries = run_program("pg_restore", "--list", tmp_path / "later").splitlines(keepends=True)
+        list_path.write_text("".join(entry for entry in entries if stream.name not in entry))
+        restore_dump(stream, tmp_path / "later", "--use-list", list_path)
+    else:
+        restore_dump(stream, tmp_path / "later")
+        stream.run_sql("DROP TABLE $table")
+    if replacement == "new_table":
+        stream.run_sql("CREATE TABLE $table (id int)")
+    elif replacement == "renamed_table":
+        stream.run_sql("CREATE TABLE $table_new (id int); ALTER TABLE $table_new RENAME TO $table")
+    else:
+        restore_dump(stream, tmp_path / "earlier", "--table", stream.name)
+    stream.send_messages([{"id": 2}])
+    process = stream.start_ingest()
+    wait_until(lambda: process.process.poll() or (2,) in stream.list_rows())
+    assert (2,) not in stream.list_rows()
+    assert "restored or created again" in process.wait_for_failure()
+
+
 def create_enum_stream(create_cluster, create_stream):
     cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
     with cluster.open_connection() as connection:
@@ -189,6 +253,33 @@ def test_enum_label_is_not_resolved_without_the_masters(create_cluster, create_s
     stream.cluster.resume_nodes("master-0")
     stream.wait_for_commit(process)
     assert stream.list_rows() == [(1, "legacy"), (2, "premium")]
+
+
+def test_former_enum_label_is_a_dead_letter_without_the_masters(create_cluster, create_stream):
+    stream = create_enum_stream(create_cluster, create_stream)
+    process = stream.start_ingest("--request-timeout=2")
+    stream.send_messages([{"id": 1, "plan": "premium"}])
+    stream.wait_for_commit(process)
+    stream.run_sql("ALTER TYPE plan RENAME VALUE 'premium' TO 'legacy'")
+    send_without_masters(stream, process, [{"id": 2, "plan": "premium"}])
+    assert stream.list_rows() == [(1, "legacy")]
+    assert stream.list_dead_letters("message_offset") == [(1,)]
+
+
+def send_without_masters(stream, process, messages):
+    """Pauses the masters until `process` has committed `messages` or has timed out."""
+    masters = stream.cluster.list_node_names("master")
+    stream.cluster.pause_nodes(*masters)
+    retry_count = process.read_output().count("retrying")
+    stream.send_messages(messages)
+    process.wait_until(
+        lambda: (
+            process.read_output().count("retrying") > retry_count
+            or f"events={stream.message_count} " in process.read_output()
+        )
+    )
+    stream.cluster.resume_nodes(*masters)
+    stream.wait_for_commit(process)
 
 
 def test_table_with_an_enum_takes_messages_without_the_masters(create_cluster, create_stream):
