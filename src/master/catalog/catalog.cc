@@ -1042,6 +1042,12 @@ void Catalog::record_recovery(uint64_t skipped_id_count) {
       range.set_may_have_lost_placement(!range.has_initial_table_index());
     }
   }
+  // A replica that has saved its records in the lost changes does not save them again.
+  for (const TabletId tablet_id : dropped_tablet_ids_) {
+    if (const auto table = tables_.find({tablets_.at(tablet_id).table_id()});
+        table != tables_.end())
+      record_lost_producers(tablet_id, table->second.definition().change_timestamp());
+  }
 }
 
 void Catalog::skip_to_version(uint64_t version) {

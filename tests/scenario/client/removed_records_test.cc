@@ -278,6 +278,52 @@ TEST_P(FailedReplicaRecordsTest, are_given_up_only_by_a_recovery) {
 
 INSTANTIATE_TEST_SUITE_P(ReplicationFactors, FailedReplicaRecordsTest, testing::Values(1, 3));
 
+/// The master's image has a truncation, but not its records. The parameter is the time in ms from
+/// their saving to the loss of that master.
+class MissedRecordsTest : public ClientTest, public testing::WithParamInterface<int> {};
+
+TEST_P(MissedRecordsTest, let_no_resend_apply_after_a_recovery_of_the_masters) {
+  cluster_options_.master_count = 1;
+  start_cluster(make_count_table(1));
+  session_ = client_->create_session({1});
+  ASSERT_FALSE(write_batches({make_increments(0, 1)}, {.sequence = 1}).error);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(true);
+  pb::ChangeCatalogRequest request;
+  request.set_request_id(environment_->get_random().draw_uint64());
+  request.add_changes()->set_table_id(table_->id.value);
+  request.mutable_changes(0)->mutable_truncate_table();
+  std::ignore = client_->get_master_client().run_call(kChangeCatalogMethod, request, 1s);
+  SimulatedNode& master = cluster_->get_masters().front();
+  const auto image = master.get_machine().save_disk();
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(false);
+  pb::GetRemovedProducerRequest lookup;
+  lookup.set_table_id(table_->id.value);
+  lookup.set_client_id(1);
+  const auto is_saved = [&] {
+    return check_ok(client_->get_master_client().run_call(kGetRemovedProducerMethod, lookup, 1min))
+               .highest_sequence() != 0;
+  };
+  for (int count = 0; !is_saved(); ++count, get_simulation().run_for(1ms)) ASSERT_LT(count, 60'000);
+  get_simulation().run_for(std::chrono::milliseconds(GetParam()));
+  master.get_machine().cut_power();
+  master.get_machine().restore_disk(image);
+  cluster_->get_master_options().recovery_incarnation = 2;
+  check_ok(master.start_server());
+  get_simulation().run_for(1min);
+  pb::RecoverTabletsRequest recovery;
+  recovery.set_accepts_data_loss(true);
+  check_ok(client_->get_master_client().run_call(kRecoverTabletsMethod, recovery, 1min));
+  restart_client();
+  table_ = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->open_table("counts", on_result); }));
+  session_ = client_->create_session({1});
+  write_batches({make_increments(0, 1)}, {.sequence = 1});
+  EXPECT_EQ(read_counts(), Counts{});
+}
+
+// About 20 ms separate the drop of the replicas from the retirement of their ID.
+INSTANTIATE_TEST_SUITE_P(Delays, MissedRecordsTest, testing::Range(0, 600, 12));
+
 using DiscardedWriteTest = ClientTest;
 
 TEST_F(DiscardedWriteTest, a_resend_gets_the_outcomes_from_a_replica_whose_disk_was_not_full) {

@@ -8,8 +8,11 @@
 
 **Fix.** Each adopted range counts as one whose records are lost, so writes with a client ID have an unknown outcome for 7 days, or until `nyala recover --accept-resends`. Until the adoption, the masters answer no lookup for that table.
 
-**What remains.** By reading: nothing is adopted, and so nothing is recorded, if the survivor has the truncation and lacks only the records, or has missed both the addition and the drop of a range that is then added again.
+The survivor can also have the truncation, and lack only its records. A sweep in the simulation found 36 ms in which the loss of the masters then let the resend apply: the replicas had dropped the tablet, and its ID was not yet retired.
+Ten coarser delays had all missed it. So the recovery also counts the records of every unfinished drop as lost.
+
+**What remains.** By reading: nothing is recorded if the survivor has missed both the addition and the drop of a range that is then added again.
 
 **Cost.** New client IDs are blocked too. So are the producers of a range that was only added, because the masters cannot tell that it was never truncated.
 
-**Test.** `test_a_resend_has_no_effect_after_a_missed_replacement` in `tests/process/cluster/test_recovered_catalog.py`.
+**Test.** `test_a_resend_has_no_effect_after_a_missed_replacement` in `tests/process/cluster/test_recovered_catalog.py`, and `MissedRecordsTest` in `tests/scenario/client/removed_records_test.cc`.
