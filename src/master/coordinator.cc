@@ -220,6 +220,7 @@ size_t Coordinator::remove_ready_tables() {
 
 void Coordinator::run_table_pass() {
   table_pass_timer_ = {};
+  if (is_recovery_pending_) return;
   ClusterView& view = get_view();
   if (is_update_pending_) return;
   const auto tablet_count = static_cast<int64_t>(remove_ready_tables());
@@ -254,7 +255,7 @@ void Coordinator::start_pass_timer(Duration delay) {
 void Coordinator::run_pass() {
   pass_timer_ = {};
   ClusterView& view = get_view();
-  if (is_update_pending_) return start_pass_timer(kBusyPassInterval);
+  if (is_update_pending_ || is_recovery_pending_) return start_pass_timer(kBusyPassInterval);
   last_pass_time_ = view.get_time();
   ReconcilerState& state = term_->reconciler_state;
   state.unreplicated_successor_id = find_unreplicated_id();

@@ -21,6 +21,8 @@ class Coordinator {
   /// Runs a pass soon, and first a short one for the tables whose changes are not yet in effect.
   /// Call it after the catalog or the view has changed.
   void schedule_pass();
+  /// While set, no pass runs: its plan would take the catalog for one that has missed nothing.
+  void set_recovery_pending(bool is_pending) { is_recovery_pending_ = is_pending; }
   /// Like schedule_pass, after a change that ChangeTracker does not detect.
   void schedule_full_pass();
 
@@ -106,6 +108,7 @@ class Coordinator {
   MonotonicTime last_pass_time_;
   /// A pass would repeat the decisions of an update that is not yet applied.
   bool is_update_pending_ = false;
+  bool is_recovery_pending_ = false;
   uint64_t last_waiter_id_ = 0;
   std::map<uint64_t, Waiter> waiters_;
 };

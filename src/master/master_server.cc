@@ -276,6 +276,7 @@ class MasterServer final : public Server {
 
   void record_recovery() {
     services_->gate.set_recovery_pending(true);
+    coordinator_.set_recovery_pending(true);
     const auto schedule_retry = [this] {
       environment_.get_loop().start_timer(kJoinStepDelay, [this] { record_recovery(); });
     };
@@ -301,7 +302,9 @@ class MasterServer final : public Server {
   }
 
   void finish_recovery() {
-    if (check_start_step(save_recovery_pending(false))) services_->gate.set_recovery_pending(false);
+    if (!check_start_step(save_recovery_pending(false))) return;
+    services_->gate.set_recovery_pending(false);
+    coordinator_.set_recovery_pending(false);
   }
 
   void send_join_request() {

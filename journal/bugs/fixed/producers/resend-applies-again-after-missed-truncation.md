@@ -10,6 +10,7 @@
 
 The survivor can also have the truncation, and lack only its records. A sweep in the simulation found 36 ms in which the loss of the masters then let the resend apply: the replicas had dropped the tablet, and its ID was not yet retired.
 Ten coarser delays had all missed it. So the recovery also counts the records of every unfinished drop as lost.
+One delay still failed: the recovered master had finished the drop on a first heartbeat, before it recorded its recovery. It now runs no reconciliation pass until then.
 
 **What remains.** By reading: nothing is recorded if the survivor has missed both the addition and the drop of a range that is then added again.
 
