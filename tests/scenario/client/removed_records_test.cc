@@ -274,6 +274,11 @@ TEST_P(FailedReplicaRecordsTest, are_given_up_only_by_a_recovery) {
     // Only the first write needs the masters.
     for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(true);
   }
+  for (SimulatedNode& node : cluster_->get_masters()) node.get_machine().set_paused(false);
+  restart_client();
+  session_ = client_->create_session({3});
+  const WriteResult result = write_batches({make_increments(0, 1)}, {.sequence = 1});
+  EXPECT_FALSE(result.error || result.was_already_delivered);
 }
 
 INSTANTIATE_TEST_SUITE_P(ReplicationFactors, FailedReplicaRecordsTest, testing::Values(1, 3));
