@@ -8,6 +8,6 @@
 | `DROP VIEW` in a block pauses the direct writers of the view's table until the next DDL statement or the commit | The name may be about to pass to another table | Without the pause, such a switch always fails beside writers |
 | A block that changes a view, and then truncates its table or reads and alters it, gets 40001 beside a direct writer on its own gateway | That writer holds the table's local lock, so the block must let it pass | Taking that lock with the view's would make `DROP VIEW` wait for every open writer. Lock the table first, as with `TRUNCATE` |
 | DDL of a native client fails an open SQL transaction with DDL with 40001 | It does not enter [the queue](../fixed/ddl/short-ddl-starves-migrations.md) | No code was tried |
-| A stopped backend with DDL delays that of other gateways until it resumes | The watchdog takes it for a working one | The same. `lock_timeout` bounds the wait |
+| A write that already waits for another transaction's key when a reload begins gets 40003 if the reload outlasts `nyala.commit_timeout` | It is in the tablet's log, so [the leader cannot reject it](../fixed/ddl/long-reload-makes-writes-unknown.md) | Withdrawing it changes what replicas compute. No code was tried |
 
-**Test:** `tests/known_bugs/test_limits_of_table_locks.py` has the first two as expected failures. The others have none yet.
+**Test:** `tests/known_bugs/test_limits_of_table_locks.py` has a strict expected failure for each.

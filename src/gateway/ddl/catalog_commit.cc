@@ -275,11 +275,13 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
       std::min({times.locked_time, times.removal_time, get_redirection_time(relation_id)});
   if (keeps_rows(state_->request, relation_ids_, relation_id)) return read_time;
   const TableTablets tablets = get_changed_tablets(relation_id, change);
-  Timestamp lock_time = get_writer_locks().get_lock_time(relation_id, tablets.range);
-  // Tablets that do not answer must be removable.
-  if (lock_time != kMaxTimestamp && !get_transaction().get_reservation().has_reserved(tablets) &&
-      !is_replacing_removal(state_->request, change, relation_id)) {
-    lock_time = kMaxTimestamp;
+  const WriterLocks& locks = get_writer_locks();
+  Timestamp lock_time = locks.get_lock_time(relation_id, tablets.range, /*includes_views=*/true);
+  if (lock_time != kMaxTimestamp && !is_replacing_removal(state_->request, change, relation_id)) {
+    // Tablets that do not answer must be removable, and direct writers may pass a view's lock.
+    lock_time = get_transaction().get_reservation().has_reserved(tablets)
+                    ? locks.get_lock_time(relation_id, tablets.range, /*includes_views=*/false)
+                    : kMaxTimestamp;
   }
   // A copy counts even before the lock, because LOCK TABLE cannot precede it.
   return std::min({read_time, times.copy_time, lock_time});

@@ -30,6 +30,9 @@ constexpr auto kRenewalInterval = 250ms;
 constexpr auto kRenewalTimeout = 100ms;
 /// A holder that waits for its client, a timer or a lock delays other gateways' DDL this long.
 constexpr auto kMaxIdleDuration = 1s;
+/// A holder that uses no CPU time for this long is stopped or blocked, and counts as idle. One that
+/// waits for the cluster still runs, because it polls for interrupts.
+constexpr auto kMaxStallDuration = 1s;
 /// For the catalog worker to pass entries that change no definition.
 constexpr auto kMaxReplayWait = 2s;
 constexpr long kPollMicroseconds = 2000;
@@ -160,10 +163,13 @@ void DdlClaimRenewer::renew_claim() {
   if (std::exchange(claim_id_, claim_id) != claim_id) {
     is_released_ = false;
     idle_duration_ = {};
-    renewal_time_ = now;
+    renewal_time_ = progress_time_ = now;
   } else if (holder != nullptr) {
-    idle_duration_ = std::clamp<Clock::duration>(
-        idle_duration_ + (is_waiting_idly(holder) ? elapsed : -elapsed), 0s, kMaxIdleDuration);
+    const std::chrono::nanoseconds cpu_time = get_cpu_time(holder);
+    if (std::exchange(cpu_time_, cpu_time) != cpu_time) progress_time_ = now;
+    const bool is_idle = is_waiting_idly(holder) || now > progress_time_ + kMaxStallDuration;
+    idle_duration_ = std::clamp<Clock::duration>(idle_duration_ + (is_idle ? elapsed : -elapsed),
+                                                 0s, kMaxIdleDuration);
   }
   if (holder == nullptr || idle_duration_ == kMaxIdleDuration) {
     if (!std::exchange(is_released_, true))

@@ -42,6 +42,9 @@ class DdlClaimRenewer {
   bool is_released_ = true;
   /// By how much the holder's recent waits exceed its work.
   Clock::duration idle_duration_{};
+  /// The holder's CPU time, and the last sample at which it had changed.
+  std::chrono::nanoseconds cpu_time_{};
+  Clock::time_point progress_time_;
   Clock::time_point sample_time_;
   Clock::time_point renewal_time_;
 };

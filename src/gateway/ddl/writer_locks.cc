@@ -22,8 +22,7 @@ namespace nyala {
 namespace {
 
 constexpr Duration kMaxTimestampWait = std::chrono::seconds(5);
-/// After each statement, only so many of the last locks of views and columns are tested for a
-/// redirection.
+/// After each statement, only so many of the last locks of views are tested for a redirection.
 constexpr size_t kMaxTestedNameCount = 16;
 
 /// False if the client learns of the statement's end only after the commit. Any write may then
@@ -55,11 +54,6 @@ bool WriterLocks::Lock::is_redirected() const {
   if (column_name.empty()) return has_redirected_name(locked_id, tablets.relation_id);
   const AttrNumber number = pg_call([&] { return get_attnum(locked_id, column_name.c_str()); });
   return number != InvalidAttrNumber && number != column_number;
-}
-
-bool WriterLocks::Lock::is_name_in_use() const {
-  if (column_name.empty()) return is_committed_name_in_use(locked_id);
-  return pg_call([&] { return get_attnum(locked_id, column_name.c_str()); }) != InvalidAttrNumber;
 }
 
 void WriterLocks::add_table_lock(const TableTablets& tablets) {
@@ -105,21 +99,20 @@ void WriterLocks::exclude_writers() {
   }
 }
 
-// The lock of a view does not exclude the direct writers of its table, and the rename of a column
-// must not stop ingest. So writers wait only if the name is reused, or for the next statement,
-// which may reuse it.
+// The lock of a view does not exclude the direct writers of its table. So they wait only if the
+// name is reused, or for the next statement, which may reuse it.
 void WriterLocks::reserve_locked_tablets() const {
   std::vector<TableTablets> tablets;
   std::vector<TableTablets> provisional_tablets;
   size_t tested_name_count = 0;
   for (const Lock& lock : locks_ | std::views::reverse) {
-    if (lock.is_unconditional()) {
+    if (!lock.is_of_view()) {
       if (!lock.time) tablets.push_back(lock.tablets);
     } else if (++tested_name_count > kMaxTestedNameCount) {
       continue;
     } else if (lock.is_redirected()) {
       tablets.push_back(lock.tablets);
-    } else if (!lock.time && !lock.is_partition && !lock.is_name_in_use()) {
+    } else if (!lock.time && !lock.is_partition && !is_committed_name_in_use(lock.locked_id)) {
       provisional_tablets.push_back(lock.tablets);
     }
   }
@@ -130,10 +123,12 @@ void WriterLocks::discard_subtransaction(SubTransactionId subtransaction_id) {
   while (!locks_.empty() && locks_.back().subtransaction_id >= subtransaction_id) locks_.pop_back();
 }
 
-Timestamp WriterLocks::get_lock_time(Oid relation_id, const std::optional<KeyRange>& range) const {
+Timestamp WriterLocks::get_lock_time(Oid relation_id, const std::optional<KeyRange>& range,
+                                     bool includes_views) const {
   Timestamp time = kMaxTimestamp;
   for (const Lock& lock : locks_) {
     if (lock.tablets.relation_id == relation_id && !lock.is_partition &&
+        (includes_views || !lock.is_of_view()) &&
         (!lock.tablets.range || lock.tablets.range == range)) {
       time = std::min(time, lock.time.value_or(kMaxTimestamp));
     }
@@ -147,7 +142,7 @@ std::map<Oid, Timestamp> WriterLocks::list_redirected_tables() const {
     const Oid relation_id = lock.tablets.relation_id;
     if (!lock.time || lock.tablets.range || times.contains(relation_id)) continue;
     // A column must be removable without the tablets.
-    const bool removes_values = !lock.column_name.empty() && lock.is_unconditional() &&
+    const bool removes_values = lock.is_of_dropped_column() &&
                                 get_transaction().get_reservation().has_reserved(lock.tablets);
     if (removes_values || lock.is_redirected()) times.emplace(relation_id, *lock.time);
   }

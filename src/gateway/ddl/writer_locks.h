@@ -29,20 +29,20 @@ class WriterLocks {
   void discard_subtransaction(SubTransactionId subtransaction_id);
 
   /// Returns the time of the first lock that has excluded the writers of a table, or those of its
-  /// `range`, or kMaxTimestamp.
-  Timestamp get_lock_time(Oid relation_id, const std::optional<KeyRange>& range) const;
+  /// `range`, or kMaxTimestamp. With `includes_views`, the locks of its views count too.
+  Timestamp get_lock_time(Oid relation_id, const std::optional<KeyRange>& range,
+                          bool includes_views) const;
   /// Returns the tables of which a locked name now leads to another table or column, or that have
   /// lost a column, each with the time of the first such lock.
   std::map<Oid, Timestamp> list_redirected_tables() const;
 
  private:
   struct Lock {
-    /// True if it concerns all writers of the tablets, whatever becomes of a name.
-    bool is_unconditional() const {
-      return locked_id == tablets.relation_id && column_number == InvalidAttrNumber;
+    bool is_of_view() const { return locked_id != tablets.relation_id; }
+    bool is_of_dropped_column() const {
+      return !column_name.empty() && column_number == InvalidAttrNumber;
     }
     bool is_redirected() const;
-    bool is_name_in_use() const;
 
     /// The table or a view of it.
     Oid locked_id = InvalidOid;

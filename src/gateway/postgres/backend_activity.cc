@@ -1,6 +1,7 @@
 #include "gateway/postgres/backend_activity.h"
 
 #include <atomic>
+#include <ctime>
 #include <utility>
 
 #include "gateway/postgres.h"
@@ -38,6 +39,14 @@ bool is_waiting_idly(const PGPROC* process) {
   const uint32 event = *static_cast<const volatile uint32*>(&process->wait_event_info);
   return event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE ||
          event == WAIT_EVENT_PG_SLEEP || (event & kWaitClassMask) == PG_WAIT_LOCK;
+}
+
+std::chrono::nanoseconds get_cpu_time(const PGPROC* process) {
+  clockid_t clock_id = 0;
+  timespec time{};
+  if (clock_getcpuclockid(process->pid, &clock_id) != 0 || clock_gettime(clock_id, &time) != 0)
+    return {};
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace nyala

@@ -16,5 +16,7 @@ std::function<bool()> make_activity_check(std::chrono::steady_clock::duration id
 
 /// True if the process waits for its client, a lock or the end of pg_sleep.
 bool is_waiting_idly(const PGPROC* process);
+/// Returns the CPU time of all threads of the process, or zero if it has exited.
+std::chrono::nanoseconds get_cpu_time(const PGPROC* process);
 
 }  // namespace nyala

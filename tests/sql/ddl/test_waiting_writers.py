@@ -1,6 +1,7 @@
 """A migration that locks a table commits beside its writers, which wait as in PostgreSQL."""
 
 import threading
+from concurrent.futures import wait
 from contextlib import contextmanager
 from itertools import count
 
@@ -12,6 +13,9 @@ from sql.statements import execute_statements, try_statement
 PAUSE = "SELECT pg_sleep(0.2)"
 # A reservation lapses if its gateway gets no CPU time for 0.7 s, and the commit then gives 40001.
 MAX_ATTEMPT_COUNT = 3
+RENAME_AND_OTHER_DDL = (
+    f"ALTER TABLE t RENAME value TO old; ALTER TABLE other ADD note text; {PAUSE}"
+)
 
 
 @pytest.fixture
@@ -69,6 +73,8 @@ def commit_migration(session, statements):
         ("t", "ALTER TABLE t RENAME TO old; CREATE VIEW t AS TABLE old"),
         ("t", f"ALTER TABLE t RENAME value TO old; {PAUSE}; ALTER TABLE t ADD value int"),
         ("t", "ALTER TABLE t DROP value CASCADE, ADD value int"),
+        ("t", f"{RENAME_AND_OTHER_DDL}; ALTER TABLE t ADD value int"),
+        ("t", f"{RENAME_AND_OTHER_DDL}; TRUNCATE t"),
         ("v", "CREATE OR REPLACE VIEW v AS TABLE other"),
         ("v", f"DROP VIEW v; {PAUSE}; CREATE VIEW v AS TABLE other"),
         ("t", "ALTER TABLE t ADD IF NOT EXISTS value int; INSERT INTO other TABLE t"),
@@ -128,6 +134,22 @@ def test_write_waits_longer_than_the_commit_timeout(gateway_pair, owner, stateme
     assert try_statement(owner, "SELECT * FROM t WHERE id = 1") == [(1, 1)]
 
 
+def test_wait_for_a_rewrite_leaves_time_for_retries(gateway_pair, owner):
+    writer = gateway_pair.open_session(1)
+    execute_statements(owner, "DROP VIEW v", "INSERT INTO t VALUES (1, 0)")
+    execute_statements(writer, "TABLE t", "SET nyala.commit_timeout = '4s'")
+    owner.execute("BEGIN; ALTER TABLE t ALTER value TYPE bigint")
+    write = gateway_pair.start_statement(writer, "UPDATE t SET value = value + 1 WHERE id = 1")
+    owner.execute("SELECT pg_sleep(5)")
+    # The writer's retries fail until its gateway has applied the rewrite.
+    with gateway_pair.pause_replay():
+        commit = gateway_pair.start_statement(owner, "COMMIT")
+        wait([write], timeout=0.7)
+    assert commit.result() in ["COMMIT", "40001"]
+    assert write.result() == "UPDATE 1"
+    assert try_statement(owner, "TABLE t") == [(1, 1)]
+
+
 @pytest.mark.parametrize("statement", WRITES)
 @pytest.mark.parametrize(
     ("setting", "sqlstate"), [("lock_timeout", "55P03"), ("statement_timeout", "57014")]
@@ -173,6 +195,20 @@ def test_switched_view_does_not_deadlock_with_a_local_writer(gateway_pair, owner
     assert write.result() == "INSERT 0 1"
     assert outcome in ["COMMIT", "40001"]
     assert try_statement(owner, "TABLE t") == [(1, 1)]
+
+
+@pytest.mark.parametrize("gateway_index", [0, 1])
+@pytest.mark.parametrize(
+    "view_change", ["DROP VIEW v; DROP TABLE other", "CREATE OR REPLACE VIEW v AS TABLE t"]
+)
+def test_drop_commits_after_a_write_that_follows_its_view(
+    gateway_pair, owner, view_change, gateway_index
+):
+    writer = gateway_pair.open_session(gateway_index)
+    owner.execute(f"BEGIN; {view_change}")
+    assert try_statement(writer, "INSERT INTO t VALUES (1, 1)") == "INSERT 0 1"
+    owner.execute("DROP TABLE t CASCADE")
+    assert try_statement(owner, "COMMIT") == "COMMIT"
 
 
 def test_rolled_back_truncation_releases_its_table(gateway_pair, owner):

@@ -15,6 +15,6 @@ That rejection extends a gateway's timeout, up to `lock_timeout`. An interrupted
 | Archive the records of every client when a tablet is deleted | Not built. It does not help SQL writes |
 | Extend the timeout also while the DDL is undecided | Rejected: that can last as long as the masters are down |
 
-**Cost.** Waiting writes poll, and so resume up to 0.1 s late. A write that was already waiting for another transaction's key when the reservation came stays in the log, and can still end as before.
+**Cost.** Waiting writes poll, and so resume up to 0.1 s late. A write that was already waiting for another transaction's key when the reservation came stays in the log, and [can still end as before](../../open/limits-of-table-locks.md).
 
 **Test.** `tests/sql/ddl/test_waiting_writers.py`, and `test_write_after_truncate_survives`, which no longer accepts `UNKNOWN`.

@@ -27,5 +27,5 @@ The independent review of the first version found these:
 | Regression | Fix |
 |---|---|
 | A wait that ended with an error left its claim for 4 s, so retries with `lock_timeout` on alternating gateways never succeeded | The session withdraws the claim |
-| A master of 0.5.0 does not answer the method, which cost each statement 6 s | The queue is used only after an upgrade is finalized |
+| A master of 0.5.0 does not answer the method, which cost each statement 6 s | The queue is used only after an upgrade is finalized. `tests/compatibility/test_ddl_queue_before_finalization.py` checks that |
 | A commit kept its turn for 30 s while it waited for a reservation, whose owner waited for that turn | [It gives 40001 after 3 s](reloads-on-two-gateways-deadlock.md) |

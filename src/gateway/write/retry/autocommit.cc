@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
 #include <chrono>
 #include <utility>
 
@@ -66,15 +67,20 @@ bool is_autocommit_statement(const PlannedStmt* planned) {
 }
 
 void run_attempts(const QueryDesc* single_write, absl::FunctionRef<bool()> run_attempt) {
-  const auto deadline = std::chrono::steady_clock::now() + get_commit_timeout();
+  using Clock = std::chrono::steady_clock;
+  const Clock::time_point deadline = Clock::now() + get_commit_timeout();
   PG_TRY();
   {
+    // It extends the deadline, because an attempt can wait for a locked table without limit.
+    Clock::duration max_attempt_duration{};
     for (int retry_count = 0;; ++retry_count) {
+      const Clock::time_point start_time = Clock::now();
       get_transaction().begin_attempt(single_write == nullptr ? nullptr
                                                               : single_write->plannedstmt);
       if (run_attempt()) break;
       if (!restore_session_state()) cpp_call([] { throw make_conflict_error(); });
-      if (retry_count + 1 >= kMinAttemptCount && std::chrono::steady_clock::now() > deadline) {
+      max_attempt_duration = std::max(max_attempt_duration, Clock::now() - start_time);
+      if (retry_count + 1 >= kMinAttemptCount && Clock::now() > deadline + max_attempt_duration) {
         ereport(ERROR, errcode(ERRCODE_LOCK_NOT_AVAILABLE),
                 errmsg("concurrent writes changed the statement's rows during %d attempts",
                        retry_count + 1),
