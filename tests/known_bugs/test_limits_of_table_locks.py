@@ -3,6 +3,8 @@
 journal/bugs/open/limits-of-table-locks.md has the causes.
 """
 
+import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -82,6 +84,22 @@ def test_switched_view_and_truncation_commit_beside_a_local_writer(pair_cluster)
 
 
 @deterministic_bug
+def test_view_is_replaced_by_a_table_beside_a_local_writer(pair_cluster):
+    owner, writer = (pair_cluster.open_connection("gateway-0") for _ in range(2))
+    columns = ", ".join(f"column_{index} int DEFAULT 0" for index in range(500))
+    with ThreadPoolExecutor() as executor:
+        for row_id in range(20 * ATTEMPT_COUNT):
+            owner.execute("BEGIN; DROP VIEW v")
+            writer.execute(f"BEGIN; INSERT INTO t VALUES ({row_id}, 0)")
+            write = executor.submit(try_statement, writer, "COMMIT")
+            # The many columns give the writer time to pass during the statement.
+            owner.execute(f"CREATE TABLE v (id int REFERENCES other NOT ENFORCED, {columns})")
+            assert_equal("COMMIT", try_statement(owner, "COMMIT"))
+            assert write.result() == "COMMIT"
+            owner.execute("DROP TABLE v; CREATE VIEW v AS TABLE t")
+
+
+@deterministic_bug
 def test_write_that_waits_for_a_key_outlasts_a_reload(pair_cluster):
     """The retry of `updater` reserves the key for 2 s, during which the write and reload begin."""
     updater, writer, loader = (pair_cluster.open_connection(f"gateway-{i}") for i in (0, 0, 1))
@@ -101,6 +119,19 @@ def test_write_that_waits_for_a_key_outlasts_a_reload(pair_cluster):
                 wait([write], timeout=10)
             conflicting_update.result()
             assert_equal("INSERT 0 1", write.result())
+
+
+@deterministic_bug
+def test_ddl_returns_beside_a_stopped_backend(pair_cluster):
+    holder, other = (pair_cluster.open_connection(f"gateway-{index}") for index in range(2))
+    holder.execute("BEGIN; DROP VIEW v")
+    other.execute("SET nyala.commit_timeout = '20s'")
+    os.kill(holder.info.backend_pid, signal.SIGSTOP)
+    try:
+        outcome = try_statement(other, "CREATE VIEW w AS SELECT")
+    finally:
+        os.kill(holder.info.backend_pid, signal.SIGCONT)
+    assert_equal("CREATE VIEW", outcome)
 
 
 @deterministic_bug

@@ -41,11 +41,12 @@ class TableReservation {
   void release_unlocked_table(Oid relation_id);
   /// The same for all provisional tablets, before a statement that may lock any table.
   void release_provisional_tables();
+  /// True if the tablets have answered, and are expected to vote. Their reservation may have lapsed
+  /// since.
+  bool has_reserved(const TableTablets& tablets);
   /// These raise no error.
   bool is_empty() const { return entries_.empty(); }
   bool has_table(TableId id) const;
-  /// True if the tablets have answered. Their reservation may have lapsed since.
-  bool has_reserved(const TableTablets& tablets) const;
   /// Releases the tablets of a subtransaction and all later ones. A writer that takes over one of
   /// their local locks must not wait for this backend, which may need that lock again.
   void discard_subtransaction(SubTransactionId subtransaction_id);
@@ -66,6 +67,8 @@ class TableReservation {
   void send_reservation(size_t first_new_index);
 
   std::vector<Entry> entries_;
+  /// Fetched at most once for each transaction, so that has_reserved is consistent.
+  std::optional<bool> has_full_old_server_;
 };
 
 }  // namespace nyala

@@ -211,6 +211,20 @@ def test_drop_commits_after_a_write_that_follows_its_view(
     assert try_statement(owner, "COMMIT") == "COMMIT"
 
 
+@pytest.mark.parametrize("kind", ["TABLE", "MATERIALIZED VIEW"])
+def test_view_is_replaced_by_a_query_result_beside_a_local_writer(gateway_pair, owner, kind):
+    writer = gateway_pair.open_session(0)
+    for row_id in range(MAX_ATTEMPT_COUNT):
+        owner.execute("BEGIN; DROP VIEW v")
+        write = gateway_pair.start_statement(writer, f"INSERT INTO t VALUES ({row_id}, 0)")
+        owner.execute(f"CREATE {kind} v AS SELECT 1 AS id FROM pg_sleep(0.3)")
+        outcome = try_statement(owner, "COMMIT")
+        assert write.result() == "INSERT 0 1"
+        if outcome != "40001":
+            break
+    assert outcome == "COMMIT"
+
+
 def test_rolled_back_truncation_releases_its_table(gateway_pair, owner):
     owner.execute("INSERT INTO t VALUES (0, 0); INSERT INTO other VALUES (0, 0)")
     execute_statements(owner, "BEGIN; TRUNCATE other; SAVEPOINT s; TRUNCATE t", "ROLLBACK TO s")

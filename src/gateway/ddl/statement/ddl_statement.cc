@@ -44,6 +44,28 @@ extern "C" {
 namespace nyala {
 namespace {
 
+/// `elements` are those of a table, or the constraints of a column.
+bool has_foreign_key(const List* elements) {
+  foreach_ptr(Node, element, elements) {
+    if (IsA(element, Constraint) && castNode(Constraint, element)->contype == CONSTR_FOREIGN)
+      return true;
+    if (IsA(element, ColumnDef) && has_foreign_key(castNode(ColumnDef, element)->constraints))
+      return true;
+  }
+  return false;
+}
+
+/// True if `statement` can reuse the name of a dropped view, and locks no other table against
+/// writes.
+bool keeps_provisional_tables(Node* statement) {
+  if (IsA(statement, CreateStmt)) {
+    const CreateStmt* creation = castNode(CreateStmt, statement);
+    return creation->inhRelations == NIL && !has_foreign_key(creation->tableElts);
+  }
+  return IsA(statement, ViewStmt) || IsA(statement, RenameStmt) ||
+         IsA(statement, CreateTableAsStmt);
+}
+
 /// Returns the relations, possibly views, whose name `statement` can free or give another query.
 std::vector<Oid> list_displaced_relations(Node* statement) {
   std::vector<const RangeVar*> names;
@@ -286,8 +308,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (find_cluster_statement() != nullptr) throw_unsupported("DDL cannot run inside other DDL");
   check_type_references(statement);
   check_collations(statement);
-  // These can reuse the name of a dropped view, and lock no table that they do not name.
-  if (!IsA(statement, ViewStmt) && !IsA(statement, RenameStmt))
+  if (!keeps_provisional_tables(statement))
     get_transaction().get_reservation().release_provisional_tables();
   wait_for_table_users(statement);
   begin_ddl(removes_only_rows(statement));
