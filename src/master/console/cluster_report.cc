@@ -110,16 +110,6 @@ void sort_servers(pb::GetClusterStatusResponse& response) {
       [](const auto* left, const auto* right) { return left->address() < right->address(); });
 }
 
-bool has_full_server(const ClusterView& view, const pb::GetTableResponse& table) {
-  const auto is_full = [&](const pb::Member& member) {
-    const ServerView& server = view.get_server({member.server_id()});
-    return server.is_disk_full || server.capacity.is_memory_full();
-  };
-  return std::ranges::any_of(table.tablets(), [&](const pb::TabletLocation& tablet) {
-    return std::ranges::any_of(tablet.replicas(), is_full);
-  });
-}
-
 }  // namespace
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics) {
@@ -191,7 +181,6 @@ pb::GetTableResponse describe_table(const Catalog& catalog, const ClusterView& v
   *response.mutable_statistics() = sum_statistics(view, table);
   catalog.describe_name_changes(table.definition(), response);
   describe_routes(catalog, view, table, table.removed_producers(), response);
-  response.set_has_full_server(has_full_server(view, response));
   if (response.has_unfenced_tablets() && table.has_before_range_drop()) {
     describe_routes(catalog, view, table.before_range_drop(), table.removed_producers(),
                     *response.mutable_before_range_drop());
