@@ -134,6 +134,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The baseline](results/baseline.md)
 - [Checks of 0.4.0](results/checks-of-0.4.0.md)
 - [Checks of 0.5.0](results/checks-of-0.5.0.md)
+- [Checks of 0.6.0](results/checks-of-0.6.0.md)
 - [What the fixes of 0.6.0 cost](results/cost-of-0.6.0.md)
 - [What the fixes after 0.3.0 cost](results/cost-of-the-fixes.md)
 - [What the timestamp tablet costs](results/cost-of-the-timestamps.md)
@@ -159,6 +160,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
+- [Kafka positions from a dump are accepted for an earlier table (narrowed)](bugs/open/dumped-positions-accept-earlier-table.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
@@ -179,6 +181,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
+- [A resend applies again after recovered masters have missed a range and its drop](bugs/open/resend-applies-again-after-missed-range-drop.md)
 - [A table serves without a range that recovered masters have missed](bugs/open/table-serves-without-missed-range.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [An error that only Nyala raises undoes a backward `setval` (open)](bugs/open/unsupported-statement-undoes-backward-setval.md)

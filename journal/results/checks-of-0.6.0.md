@@ -1,0 +1,39 @@
+# Checks of 0.6.0
+
+All ran on one machine with 32 cores.
+
+## Sanitizers
+
+`make sanitizer-test` at 16a4a89d, beside other work that kept the load average between 60 and 190.
+
+| Part | Result |
+|---|---|
+| C++ tests under ASan and UBSan | All 1,899 pass |
+| C++ tests under TSan | 1,785 of 1,787 pass, and none reports a race. Two scenarios of the masters reached the limit of 900 s. At a load of 50 they pass unchanged, in 217 and 337 s |
+
+In a run of `.ci/run` under the same load, `StoreClusteringTest` reached that limit at the lowest priority, and `RelayMemoryTest` [found a bug](../bugs/fixed/memory/machine-pause-disconnects-clients.md).
+
+## Recorded histories
+
+An independent checker, which is not in this repository, at 1cdb2a58 with seed 9301:
+
+| Workloads | Operations | Faults | Result |
+|---|---|---|---|
+| Reads, writes, transactions, consumers, spills and migrations | 160,270 | 26 | No violation. 14 of 23 migrations committed |
+| Table locks, row locks, leases and tombstones | 45,706 | 34 | No loss or wrong answer. One write had an unknown outcome while one server was paused and its table was truncated, which [remains open](../bugs/fixed/ddl/long-reload-makes-writes-unknown.md) |
+
+## The rolling upgrade
+
+The programs of 58b4d697 were replaced one at a time under checked load, rolled back, upgraded again and finalized. That passed with two seeds at 16a4a89d.
+Later runs found an ungated call of the queue of DDL, and [a stall](../bugs/fixed/operations/closed-connections-stall-event-loop.md) that 0.5.0 has too. Both are fixed.
+
+## The manual's contradictions
+
+An independent reading of 0.5.0's manual listed sixteen.
+
+| Subjects | Outcome |
+|---|---|
+| `ONLY`, Debezium deletions, resends after a truncation, moved tablets without masters, repeated imports | The product changed. The known issues have what remains |
+| Snapshots before a truncation, caches at a failover, unique indexes, `tableoid`, the order of rowsets, an index's size | The imprecise sentence was corrected |
+| A restart without memory, timeouts during splits, fairness on hot rows, full disks, skipped rows in `RETURNING` | The promises stand, and the known issues list these cases |
+| A slow voter | The other page had a missed speed target |
