@@ -36,4 +36,4 @@ An independent reading of 0.5.0's manual listed sixteen.
 | `ONLY`, Debezium deletions, resends after a truncation, moved tablets without masters, repeated imports | The product changed. The known issues have what remains |
 | Snapshots before a truncation, caches at a failover, unique indexes, `tableoid`, the order of rowsets, an index's size | The imprecise sentence was corrected |
 | A restart without memory, timeouts during splits, fairness on hot rows, full disks, skipped rows in `RETURNING` | The promises stand, and the known issues list these cases |
-| A slow voter | The other page had a missed speed target |
+| A slow voter | The other page has a latency, and is now among the results. The promise says "delay no other tablet", so they still disagree by 13% to 26% of the p99 |
