@@ -18,3 +18,5 @@ That rejection extends a gateway's timeout, up to `lock_timeout`. An interrupted
 **Cost.** Waiting writes poll, and so resume up to 0.1 s late. A write that was already waiting for another transaction's key when the reservation came stays in the log, and [can still end as before](../../open/limits-of-table-locks.md).
 
 **Test.** `tests/sql/ddl/test_waiting_writers.py`, and `test_write_after_truncate_survives`, which no longer accepts `UNKNOWN`.
+
+A recorded history also had an unknown outcome for a native commit whose table was truncated while one server was paused. It was not traced, and has no test.
