@@ -10,6 +10,7 @@ All ran on one machine with 32 cores.
 |---|---|
 | C++ tests under ASan and UBSan | All 1,899 pass |
 | C++ tests under TSan | 1,785 of 1,787 pass, and none reports a race. Two scenarios of the masters reached the limit of 900 s. At a load of 50 they pass unchanged, in 217 and 337 s |
+| SQL tests under ASan | 3,177 pass, and 4 of large transactions time out: `test_insert_of_unordered_keys`, and three of `test_cancelled_large_commit.py`. That was not traced |
 
 In a run of `.ci/run` under the same load, `StoreClusteringTest` reached that limit at the lowest priority, and `RelayMemoryTest` [found a bug](../bugs/fixed/memory/machine-pause-disconnects-clients.md).
 
@@ -21,6 +22,9 @@ An independent checker, which is not in this repository, at 1cdb2a58 with seed 9
 |---|---|---|---|
 | Reads, writes, transactions, consumers, spills and migrations | 160,270 | 26 | No violation. 14 of 23 migrations committed |
 | Table locks, row locks, leases and tombstones | 45,706 | 34 | No loss or wrong answer. One write had an unknown outcome while one server was paused and its table was truncated, which [remains open](../bugs/fixed/ddl/long-reload-makes-writes-unknown.md) |
+
+With seed 9302 at c981bfad, beside the whole test suite, the first set had 44,109 operations and 13 faults, and no loss or wrong answer.
+It failed its check of coverage: none of 11 migrations and no removal succeeded, which was not traced. The second set was stopped.
 
 ## The rolling upgrade
 
