@@ -157,7 +157,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
-- [An added column detaches a missed range](bugs/open/added-column-detaches-missed-range.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
@@ -183,9 +182,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [A resend applies again after recovered masters have missed a range and its drop](bugs/open/resend-applies-again-after-missed-range-drop.md)
-- [A rename and a rewrite delete a missed range](bugs/open/rewrite-after-rename-deletes-missed-range.md)
 - [A table serves without a range that recovered masters have missed](bugs/open/table-serves-without-missed-range.md)
-- [Truncated rows return with a missed range](bugs/open/truncated-rows-return-with-missed-range.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [An error that only Nyala raises undoes a backward `setval` (open)](bugs/open/unsupported-statement-undoes-backward-setval.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)

@@ -75,33 +75,46 @@ Result<void> check_range_placement(const Catalog& catalog, Coordinator& coordina
   return change.has_add_range() ? check_placement_space(load, replication_factor) : Result<void>();
 }
 
-/// After a new range or a rewrite, the tablets of a range whose addition recovered masters have
-/// missed would count as removed.
+/// The tablets of a range whose addition recovered masters have missed get no change of their
+/// table. After one, they could count as removed, fail to match the table, or undo a truncation.
 Result<void> check_missed_ranges(const Catalog& catalog, Coordinator& coordinator,
-                                 const pb::TableChange& change) {
-  if (!change.has_add_range() && !change.create_table().is_rewrite()) return {};
-  const auto table = catalog.find_table({change.table_id()}, change.table_name());
-  if (!table) return {};
-  const pb::TableDefinition& definition = (*table)->definition();
-  if (!definition.partition_schema().has_range_key_index() ||
-      !catalog.predates_recovery({definition.table_id()}) ||
-      !coordinator.get_environment().get_version_gate().is_feature_enabled(
+                                 const pb::ChangeCatalogRequest& request) {
+  if (catalog.get_skipped_ids().get_ranges().empty()) return {};
+  std::set<const pb::TableRecord*> dropped_tables;
+  std::set<TableId> changed_ids;
+  const pb::TableRecord* last_dropped = nullptr;
+  for (const pb::TableChange& change : request.changes()) {
+    const pb::TableRecord* table =
+        catalog.find_table({change.table_id()}, change.table_name()).value_or(nullptr);
+    // Its name then denotes another table.
+    if (dropped_tables.contains(table)) table = nullptr;
+    if (change.has_drop_table()) {
+      dropped_tables.insert(last_dropped = table);
+      continue;
+    }
+    if (change.has_create_table())
+      table = change.create_table().is_rewrite() ? last_dropped : nullptr;
+    // A server can be decommissioned only if enough others remain for the replication factor.
+    if (table == nullptr ||
+        (change.has_set_replication_factor() &&
+         change.set_replication_factor() <= table->definition().replication_factor())) {
+      continue;
+    }
+    changed_ids.insert({table->definition().table_id()});
+  }
+  if (!coordinator.get_environment().get_version_gate().is_feature_enabled(
           Feature::kTabletAdoption)) {
     return {};
   }
-  ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options());
-  // A majority of replicas has each row, so fewer servers cannot have the only copies.
-  const size_t down_count = std::ranges::count_if(load.get_servers(), [](const ServerLoad& server) {
-    return !server.is_live && !is_server_lost(*server.record);
-  });
-  if (2 * down_count <= definition.replication_factor() &&
-      !is_adoption_pending(catalog, coordinator.get_view(), load, {definition.table_id()})) {
-    return {};
+  for (const TableId table_id : changed_ids) {
+    const pb::TableDefinition& table = catalog.get_tables().at(table_id).definition();
+    if (!may_lack_range(catalog, coordinator.get_view(), table)) continue;
+    return make_error(ErrorCode::kUnavailable,
+                      "table \"{}\" may have a range that the recovery of the masters has missed: "
+                      "start or decommission the tablet servers that are down, and try again",
+                      table.name());
   }
-  return make_error(ErrorCode::kUnavailable,
-                    "table \"{}\" may have a range that the recovery of the masters has missed: "
-                    "start or decommission the tablet servers that are down, and try again",
-                    definition.name());
+  return {};
 }
 
 /// Until a dropped range is fenced, the table's tablets accept only the definition from before the
@@ -279,6 +292,10 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   if (const auto checked = check_waiting_range_drops(replica_.get_catalog(), request); !checked) {
     return reply(std::unexpected(checked.error()));
   }
+  if (const auto checked = check_missed_ranges(replica_.get_catalog(), coordinator_, request);
+      !checked) {
+    return reply(std::unexpected(checked.error()));
+  }
   pb::CatalogEntry entry;
   pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();
   change_tables.set_starts_tables_at_commit(true);
@@ -290,10 +307,6 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   size_t default_table_count = 0;
   for (pb::TableChange& change : *change_tables.mutable_request()->mutable_changes()) {
     if (const auto checked = check_range_placement(replica_.get_catalog(), coordinator_, change);
-        !checked) {
-      return reply(std::unexpected(checked.error()));
-    }
-    if (const auto checked = check_missed_ranges(replica_.get_catalog(), coordinator_, change);
         !checked) {
       return reply(std::unexpected(checked.error()));
     }

@@ -215,6 +215,21 @@ bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, Cluste
   return planner.is_adoption_pending(table_id);
 }
 
+bool may_lack_range(const Catalog& catalog, const ClusterView& view,
+                    const pb::TableDefinition& table) {
+  if (!table.partition_schema().has_range_key_index() ||
+      !catalog.predates_recovery({table.table_id()})) {
+    return false;
+  }
+  ClusterLoad load(catalog, view, view.get_options(), ClusterLoad::Scope::kServers);
+  // A majority of replicas has each row, so fewer servers cannot have the only copies.
+  const size_t down_count = std::ranges::count_if(load.get_servers(), [](const ServerLoad& server) {
+    return !server.is_live && !is_server_lost(*server.record);
+  });
+  return 2 * down_count > table.replication_factor() ||
+         is_adoption_pending(catalog, view, load, {table.table_id()});
+}
+
 bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id) {
   return std::ranges::any_of(view.get_tablets(), [&](const auto& entry) {
     const auto& [tablet_id, tablet] = entry;

@@ -16,6 +16,11 @@ void plan_skipped_tablets(const Catalog& catalog, const ClusterView& view, Clust
 bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
                          TableId table_id);
 
+/// True if the lost changes may have added a range to `table` that it has yet to adopt. Requires
+/// Feature::kTabletAdoption.
+bool may_lack_range(const Catalog& catalog, const ClusterView& view,
+                    const pb::TableDefinition& table);
+
 /// True if a live server has a tablet with a skipped ID that may belong to `table_id`.
 bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id);
 

@@ -409,3 +409,20 @@ def test_no_partition_replaces_a_missed_one_whose_server_is_down(create_cluster)
         cluster.start_nodes("tserver-2", wait=False)
         wait_until(lambda: try_statement(session, "SELECT count(*) FROM trips") == [(100,)], 60)
         session.execute("CREATE TABLE trips_1 PARTITION OF trips FOR VALUES FROM (100) TO (200)")
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "ALTER TABLE trips RENAME TO rides; ALTER TABLE rides ALTER id TYPE bigint",
+        "TRUNCATE trips",
+        "ALTER TABLE trips ADD size int",
+    ],
+    ids=["renamed_rewrite", "truncation", "added_column"],
+)
+def test_a_table_is_changed_only_with_its_missed_partition(create_cluster, statement):
+    with recover_without_server_of_missed_partition(create_cluster) as (cluster, session):
+        with pytest.raises(psycopg.Error, match="may have a range that the recovery"):
+            session.execute(statement)
+        cluster.start_nodes("tserver-2", wait=False)
+        wait_until(lambda: try_statement(session, "SELECT count(*) FROM trips") == [(100,)], 60)

@@ -337,5 +337,53 @@ TEST_F(UnlistedTabletTest, no_range_is_added_until_a_missed_one_has_a_majority) 
   EXPECT_EQ(count_rows(open_table("events")), 100);
 }
 
+class MissedRangeTest : public UnlistedTabletTest {
+ protected:
+  static pb::TableChange make_range_table() {
+    pb::TableChange creation = make_create_table("events", 1);
+    creation.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);
+    return creation;
+  }
+
+  static pb::TableChange make_range_addition(int64_t lower) {
+    pb::TableChange addition = make_truncation();
+    *addition.mutable_add_range() = make_range(lower, lower + 100);
+    return addition;
+  }
+
+  /// The missed range has 100 rows, and only server 0 of its three is running.
+  void miss_range() {
+    start_cluster(1, 3);
+    check_ok(change_table(make_range_table()));
+    save_master_image();
+    check_ok(change_table(make_range_addition(0)));
+    check_ok(insert_rows(open_table("events"), 0, 100));
+    for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+    recover_master();
+  }
+};
+
+TEST_F(MissedRangeTest, the_replication_factor_can_only_be_lowered) {
+  miss_range();
+  pb::TableChange change = make_truncation();
+  change.set_set_replication_factor(2);
+  std::ignore = change_table(change, 5s);
+  change.set_set_replication_factor(3);
+  EXPECT_FALSE(change_table(change, 5s));
+  EXPECT_EQ(check_ok(get_table("events")).table().replication_factor(), 2);
+}
+
+TEST_F(MissedRangeTest, the_table_can_be_dropped_and_created_in_one_request) {
+  miss_range();
+  pb::ChangeCatalogRequest request = make_rewrite(make_range_table());
+  pb::CreateTable& creation = *request.mutable_changes(1)->mutable_create_table();
+  creation.set_is_rewrite(false);
+  creation.set_replication_factor(1);
+  request.add_changes()->set_table_name("events");
+  request.mutable_changes(2)->set_rename_table("other");
+  std::ignore = run_call(kChangeCatalogMethod, request, 5s);
+  check_ok(get_table("other"));
+}
+
 }  // namespace
 }  // namespace nyala
