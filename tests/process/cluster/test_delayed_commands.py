@@ -1,10 +1,9 @@
 """The masters' commands reach a tablet server late, while its heartbeats are answered."""
 
-import queue
+import re
 import socket
 import subprocess
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
@@ -13,96 +12,96 @@ import nyala
 from cluster_control import wait_until
 from sql.statements import try_statement
 
-
-def has_local_port(process_id, port):
-    sockets = set()
-    for path in Path(f"/proc/{process_id}/fd").iterdir():
-        with suppress(FileNotFoundError):
-            sockets.add(str(path.readlink()))
-    rows = [line.split() for line in Path("/proc/net/tcp").read_text().splitlines()[1:]]
-    return any(row[1].endswith(f":{port:04X}") and f"socket:[{row[9]}]" in sockets for row in rows)
+# The length and the start of a one-way frame of kExecuteCommandsMethod. Loopback has no encryption.
+COMMAND_HEADER = re.compile(rb"(.{4})\x01\xfa\x00\x00{8}", re.DOTALL)
+# TabletCommand.delete_replica with is_dropped and at most one other flag, which is not must_drain.
+UNDRAINED_DROP = re.compile(rb"\x1a\x02\x08\x01|\x1a\x04\x08\x01[^\x18]\x01")
 
 
-class DelayProxy:
-    """Buffers what `sender_id` sends on its first connection until `release_time`."""
+class CommandProxy:
+    """Forwards a server's connections, but can buffer the frames with the masters' commands."""
 
-    def __init__(self, target_address, sender_id):
+    def __init__(self, target_address):
         self._listener = socket.create_server(("127.0.0.1", 0))
         self._target = ("127.0.0.1", int(target_address.rsplit(":", 1)[1]))
-        self._sender_id = sender_id
+        self._lock = threading.Lock()
+        self._buffered_frames = []
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
-        self.release_time = 0
+        self.is_buffering = False
         threading.Thread(target=self._accept_connections, daemon=True).start()
 
     def close(self):
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
 
+    def has_buffered_drop(self):
+        with self._lock:
+            return any(UNDRAINED_DROP.search(frame) for _, frame in self._buffered_frames)
+
+    def release_frames(self, *, stops_at_drop):
+        with self._lock:
+            while self._buffered_frames:
+                destination, frame = self._buffered_frames[0]
+                if stops_at_drop and UNDRAINED_DROP.search(frame):
+                    return
+                del self._buffered_frames[0]
+                destination.sendall(frame)
+            self.is_buffering = False
+
     def _accept_connections(self):
         with suppress(OSError):
             while True:
-                client, (_, port) = self._listener.accept()
+                client, _ = self._listener.accept()
                 try:
                     server = socket.create_connection(self._target)
                 except OSError:
                     client.close()
                     continue
-                is_delayed = bool(self._sender_id) and has_local_port(self._sender_id, port)
-                if is_delayed:
-                    self._sender_id = None
-                for arguments in [(client, server, is_delayed), (server, client, False)]:
-                    threading.Thread(
-                        target=self._receive_bytes, args=arguments, daemon=True
-                    ).start()
+                for sockets in [(client, server), (server, client)]:
+                    threading.Thread(target=self._forward_bytes, args=sockets, daemon=True).start()
 
-    def _receive_bytes(self, source, destination, is_delayed):
-        pending = queue.Queue()
-        threading.Thread(target=self._send_bytes, args=(pending, destination), daemon=True).start()
-        with suppress(OSError):
-            while data := source.recv(1 << 16):
-                pending.put((self.release_time * is_delayed, data))
-        pending.put(None)
-
-    def _send_bytes(self, pending, destination):
+    def _forward_bytes(self, source, destination):
         with destination, suppress(OSError):
-            for send_time, data in iter(pending.get, None):
-                time.sleep(max(0, send_time - time.monotonic()))
-                destination.sendall(data)
+            while data := source.recv(1 << 20):
+                with self._lock:
+                    while self.is_buffering and (header := COMMAND_HEADER.search(data)):
+                        end = header.end(1) + int.from_bytes(header[1], "little")
+                        if end > len(data):
+                            data += source.recv(end - len(data), socket.MSG_WAITALL)
+                        self._buffered_frames.append((destination, data[header.start() : end]))
+                        data = data[: header.start()] + data[end:]
+                    destination.sendall(data)
             destination.shutdown(socket.SHUT_RDWR)
 
 
 def send_increment(table):
-    with suppress(nyala.WriteError):
-        table.create_writer(7).upsert({"id": [1], "total": [5]}, increment="total", sequence=1)
+    table.create_writer(7).upsert({"id": [1], "total": [5]}, increment="total", sequence=1)
 
 
 def check_truncation_during_creation(cluster, proxy):
     definition = "(id int PRIMARY KEY, total int) WITH (tablets = 1)"
-    session, client = cluster.open_connection(), nyala.connect(cluster.directory)
+    session, creator = cluster.open_connection(), cluster.open_connection()
+    client = nyala.connect(cluster.directory)
     session.execute(f"CREATE TABLE other {definition}")
     client.open_table("other").upsert({"id": [1]})
-    creator = cluster.open_connection(options="-c statement_timeout=300ms")
-    creation_time = 0
-
-    def start_creation():
-        nonlocal creation_time
-        proxy.release_time = creation_time = time.monotonic() + 4
-        try_statement(creator, f"CREATE TABLE totals {definition}")
-        return "totals" in cluster.run_command("tables").stdout
-
-    wait_until(start_creation)
-    table = client.open_table("totals")
-    # The drop arrives a second after the creation.
-    proxy.release_time += 1
+    proxy.is_buffering = True
     with ThreadPoolExecutor() as executor:
+        creation = executor.submit(try_statement, creator, f"CREATE TABLE totals {definition}")
+        wait_until(lambda: "totals" in cluster.run_command("tables").stdout)
+        table = client.open_table("totals")
+        # The statement waits for its tablet, and would delay the truncation.
+        creator.cancel()
+        creation.result()
+        wait_until(lambda: try_statement(session, "SELECT 'totals'::regclass") != "42P01")
         truncation = executor.submit(session.execute, "TRUNCATE totals")
-        time.sleep(max(0, creation_time + 0.3 - time.monotonic()))
+        wait_until(proxy.has_buffered_drop)
+        proxy.release_frames(stops_at_drop=True)
         send_increment(table)
+        proxy.release_frames(stops_at_drop=False)
         truncation.result()
-    # On a slow machine, the write follows the truncation.
-    expected_rows = session.execute("TABLE totals").fetchall()
+    assert session.execute("TABLE totals").fetchall() == []
     send_increment(nyala.connect(cluster.directory).open_table("totals"))
-    assert session.execute("TABLE totals").fetchall() == expected_rows
+    assert session.execute("TABLE totals").fetchall() == []
 
 
 def test_a_tablet_that_starts_after_its_truncation_saves_its_producers(create_cluster):
@@ -111,7 +110,7 @@ def test_a_tablet_that_starts_after_its_truncation_saves_its_producers(create_cl
     command = Path(f"/proc/{node['pid']}/cmdline").read_text().split("\0")[:-1]
     cluster.stop_nodes("tserver-0")
     with (
-        closing(DelayProxy(node["address"], cluster.get_node("master-0")["pid"])) as proxy,
+        closing(CommandProxy(node["address"])) as proxy,
         subprocess.Popen([*command, f"--advertise={proxy.address}"]) as server,
     ):
         try:

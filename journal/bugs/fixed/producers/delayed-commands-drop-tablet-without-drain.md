@@ -16,4 +16,5 @@ empty or absent replica never votes again. The masters keep the condition until 
 
 **Cost.** None without that race.
 
-**Test.** `tests/process/cluster/test_delayed_commands.py`. The simulator cannot delay the commands without the responses to heartbeats.
+**Test.** `tests/process/cluster/test_delayed_commands.py`, whose proxy releases the creation once it has buffered the drop, and the drop after the write.
+Without the server's check it fails in 5 of 5 runs. With fixed delays it failed in 2 of 5. The simulator cannot delay the commands without the responses to heartbeats.
