@@ -8,10 +8,12 @@ import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager
+from contextlib import closing, contextmanager, suppress
 
 import nyala
+import psycopg
 import pytest
+from cluster_control import poll_until, wait_until
 from known_bugs.marks import assert_equal, deterministic_bug
 from sql.statements import try_statement
 
@@ -85,53 +87,75 @@ def test_switched_view_and_truncation_commit_beside_a_local_writer(pair_cluster)
 
 @deterministic_bug
 def test_view_is_replaced_by_a_table_beside_a_local_writer(pair_cluster):
-    owner, writer = (pair_cluster.open_connection("gateway-0") for _ in range(2))
-    columns = ", ".join(f"column_{index} int DEFAULT 0" for index in range(500))
+    owner, writer, blocker = (pair_cluster.open_connection("gateway-0") for _ in range(3))
+    blocker.execute("BEGIN; INSERT INTO other VALUES (1, 0)")
+    owner.execute("BEGIN; DROP VIEW v")
+    writer.execute("BEGIN; INSERT INTO t VALUES (1, 0)")
     with ThreadPoolExecutor() as executor:
-        for row_id in range(20 * ATTEMPT_COUNT):
-            owner.execute("BEGIN; DROP VIEW v")
-            writer.execute(f"BEGIN; INSERT INTO t VALUES ({row_id}, 0)")
-            write = executor.submit(try_statement, writer, "COMMIT")
-            # The many columns give the writer time to pass during the statement.
-            owner.execute(f"CREATE TABLE v (id int REFERENCES other NOT ENFORCED, {columns})")
-            assert_equal("COMMIT", try_statement(owner, "COMMIT"))
-            assert write.result() == "COMMIT"
-            owner.execute("DROP TABLE v; CREATE VIEW v AS TABLE t")
+        write = executor.submit(try_statement, writer, "COMMIT")
+        # The lock of `blocker` keeps this statement running until the writer has passed.
+        creation = executor.submit(
+            owner.execute, "CREATE TABLE v (id int REFERENCES other NOT ENFORCED)"
+        )
+        wait([write], timeout=60)
+        blocker.execute("ROLLBACK")
+        creation.result()
+        outcome = try_statement(owner, "COMMIT")
+    assert write.result() == "COMMIT"
+    assert_equal("COMMIT", outcome)
 
 
 @deterministic_bug
 def test_write_that_waits_for_a_key_outlasts_a_reload(pair_cluster):
-    """The retry of `updater` reserves the key for 2 s, during which the write and reload begin."""
-    updater, writer, loader = (pair_cluster.open_connection(f"gateway-{i}") for i in (0, 0, 1))
-    update = "UPDATE t SET value = value + length(pg_sleep(2)::text) WHERE id = 1 RETURNING value"
+    """The write and the reload begin while the retry of `updater` has reserved the key."""
+    updater, writer, observer, loader = (
+        pair_cluster.open_connection(f"gateway-{index}") for index in (0, 0, 0, 1)
+    )
+    # Each attempt waits for the advisory lock whose ID it has read.
+    update = """UPDATE t SET value = value + length(pg_advisory_xact_lock(value)::text)
+        WHERE id = 1 RETURNING value"""
     upsert = "INSERT INTO t VALUES (1, 9) ON CONFLICT (id) DO UPDATE SET value = excluded.value"
-    writer.execute("SET nyala.commit_timeout = '6s'")
+    is_blocked = "SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = %s AND NOT granted"
+    writer.execute("SET nyala.commit_timeout = '10s'")
     with ThreadPoolExecutor() as executor:
-        for _ in range(2 * ATTEMPT_COUNT):
+        for _ in range(ATTEMPT_COUNT):
             loader.execute(upsert)
+            observer.execute("SELECT pg_advisory_lock(9), pg_advisory_lock(5)")
             conflicting_update = executor.submit(try_statement, updater, update)
-            time.sleep(0.7)
+            wait_until(lambda: observer.execute(is_blocked, [9]).fetchall())
             loader.execute("UPDATE t SET value = 5 WHERE id = 1")
-            time.sleep(1.8)
+            # The retry reserves the key for three times the duration of this attempt.
+            time.sleep(3)
+            observer.execute("SELECT pg_advisory_unlock(9)")
+            wait_until(lambda: observer.execute(is_blocked, [5]).fetchall())
             write = executor.submit(try_statement, writer, upsert)
-            time.sleep(0.4)
+            wait([write], timeout=2)
             with hold_transaction(loader, "TRUNCATE t"):
-                wait([write], timeout=10)
+                observer.execute("SELECT pg_advisory_unlock(5)")
+                wait([write], timeout=30)
             conflicting_update.result()
             assert_equal("INSERT 0 1", write.result())
 
 
 @deterministic_bug
 def test_ddl_returns_beside_a_stopped_backend(pair_cluster):
-    holder, other = (pair_cluster.open_connection(f"gateway-{index}") for index in range(2))
-    holder.execute("BEGIN; DROP VIEW v")
-    other.execute("SET nyala.commit_timeout = '20s'")
-    os.kill(holder.info.backend_pid, signal.SIGSTOP)
-    try:
-        outcome = try_statement(other, "CREATE VIEW w AS SELECT")
-    finally:
-        os.kill(holder.info.backend_pid, signal.SIGCONT)
-    assert_equal("CREATE VIEW", outcome)
+    def try_connection(gateway):
+        with suppress(psycopg.OperationalError):
+            return pair_cluster.open_connection(gateway)
+
+    # The masters evict a gateway that gets no CPU time for 4 s, and the DDL then returns.
+    for index in range(ATTEMPT_COUNT):
+        holder = wait_until(lambda: try_connection("gateway-0"))
+        other = wait_until(lambda: try_connection("gateway-1"))
+        with closing(holder):
+            holder.execute("BEGIN; DROP VIEW v")
+            other.execute("SET nyala.commit_timeout = '20s'")
+            os.kill(holder.info.backend_pid, signal.SIGSTOP)
+            try:
+                outcome = try_statement(other, f"CREATE VIEW w{index} AS SELECT")
+            finally:
+                os.kill(holder.info.backend_pid, signal.SIGCONT)
+        assert_equal("CREATE VIEW", outcome)
 
 
 @deterministic_bug
@@ -141,6 +165,7 @@ def test_block_with_ddl_commits_beside_native_ddl(pair_cluster):
     owner.execute("BEGIN; ALTER TABLE t ADD note text")
     with ThreadPoolExecutor() as executor:
         drop = executor.submit(client.drop_table, "other")
-        outcome = try_statement(owner, "SELECT pg_sleep(20); COMMIT")
+        poll_until(lambda: try_statement(owner, "SELECT pg_sleep(1)") != [("",)] or drop.done())
+        outcome = try_statement(owner, "COMMIT")
         drop.result()
-    assert_equal([("",)], outcome)
+    assert_equal("COMMIT", outcome)
