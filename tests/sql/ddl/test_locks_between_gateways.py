@@ -82,12 +82,13 @@ def test_migration_fails_only_after_concurrent_write(gateway_pair, owner, statem
     assert try_statement(owner, "COMMIT") == ("40001" if writer else "COMMIT")
 
 
+@pytest.mark.parametrize("writer", ["gateway", None])
 @pytest.mark.parametrize("name", ["t", "unrelated"])
-def test_swap_excludes_writers_from_its_first_rename(gateway_pair, owner, name):
+def test_swap_excludes_writers_from_its_first_rename(gateway_pair, owner, name, writer):
     execute_statements(owner, "BEGIN", "ALTER TABLE t RENAME TO old")
-    insert_row(gateway_pair, "gateway")
+    insert_row(gateway_pair, writer)
     execute_statements(owner, f"ALTER TABLE source RENAME TO {name}", "DROP TABLE old CASCADE")
-    assert try_statement(owner, "COMMIT") == "40001"
+    assert try_statement(owner, "COMMIT") == ("40001" if writer else "COMMIT")
 
 
 @pytest.mark.parametrize("removal", ["DROP TABLE t CASCADE", "TRUNCATE t"])
@@ -117,6 +118,7 @@ def test_removal_excludes_writers_from_the_switch_of_a_view(
         ["ALTER TABLE t RENAME TO renamed"],
         ["ALTER TABLE t RENAME TO renamed", "CREATE VIEW t AS TABLE renamed"],
         ["ALTER TABLE t RENAME TO renamed", "ALTER TABLE renamed RENAME TO t"],
+        ["ALTER TABLE t RENAME TO old", "ALTER TABLE source RENAME TO unrelated"],
         ["ALTER TABLE t RENAME value TO renamed"],
         ["CREATE OR REPLACE VIEW outer_view AS TABLE t"],
         ["DROP VIEW outer_view", "CREATE VIEW outer_view AS TABLE t"],

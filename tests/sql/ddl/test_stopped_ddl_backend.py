@@ -4,6 +4,7 @@ import os
 import signal
 from concurrent.futures import ThreadPoolExecutor
 
+import nyala
 from cluster_control import wait_until
 from sql.ddl.test_ddl_queue import make_busy_loop
 from sql.statements import try_statement
@@ -28,3 +29,4 @@ def test_stopped_backend_loses_its_turn(create_cluster):
             os.kill(backend_pid, signal.SIGCONT)
     # The entry is logged, but the stopped backend can delay its replay beyond the commit timeout.
     assert outcome in ["DROP TABLE", "40003"]
+    assert nyala.connect(cluster.directory).list_tables() == ["a"]

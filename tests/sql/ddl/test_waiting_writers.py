@@ -109,12 +109,21 @@ def test_native_writes_succeed_beside_truncations(gateway_pair, owner, statement
 
 
 @contextmanager
-def hold_truncation(gateway_pair):
-    """Keeps a transaction that has truncated t from being idle, and commits it at the end."""
-    execute_statements(gateway_pair.owner, "INSERT INTO t VALUES (0, 0)", "BEGIN; TRUNCATE t")
+def hold_truncation(gateway_pair, is_empty):
+    """Keeps a transaction that has truncated t from being idle, and commits it at the end.
+
+    Yields the list of the earlier rows, which a successful commit clears.
+    """
+    old_rows = [] if is_empty else [(0, 0)]
+    if old_rows:
+        gateway_pair.owner.execute("INSERT INTO t VALUES (0, 0)")
+    gateway_pair.owner.execute("BEGIN; TRUNCATE t")
     with run_writer(gateway_pair, lambda _: gateway_pair.owner.execute(PAUSE)):
-        yield
-    assert try_statement(gateway_pair.owner, "COMMIT") in ["COMMIT", "40001"]
+        yield old_rows
+    outcome = try_statement(gateway_pair.owner, "COMMIT")
+    assert outcome in ["COMMIT", "40001"]
+    if outcome == "COMMIT":
+        old_rows.clear()
 
 
 WRITES = [
@@ -123,15 +132,16 @@ WRITES = [
 ]
 
 
+@pytest.mark.parametrize("is_empty", [False, True])
 @pytest.mark.parametrize("statement", WRITES)
-def test_write_waits_longer_than_the_commit_timeout(gateway_pair, owner, statement):
+def test_write_waits_longer_than_the_commit_timeout(gateway_pair, owner, statement, is_empty):
     writer = gateway_pair.open_session(1)
     execute_statements(writer, "TABLE t", "SET nyala.commit_timeout = '3s'")
-    with hold_truncation(gateway_pair):
+    with hold_truncation(gateway_pair, is_empty) as old_rows:
         write = gateway_pair.start_statement(writer, statement)
         gateway_pair.open_session(0).execute("SELECT pg_sleep(5)")
     assert write.result() == "INSERT 0 1"
-    assert try_statement(owner, "SELECT * FROM t WHERE id = 1") == [(1, 1)]
+    assert try_statement(owner, "TABLE t ORDER BY id") == [*old_rows, (1, 1)]
 
 
 def test_wait_for_a_rewrite_leaves_time_for_retries(gateway_pair, owner):
@@ -150,18 +160,21 @@ def test_wait_for_a_rewrite_leaves_time_for_retries(gateway_pair, owner):
     assert try_statement(owner, "TABLE t") == [(1, 1)]
 
 
+@pytest.mark.parametrize("is_empty", [False, True])
 @pytest.mark.parametrize("statement", WRITES)
 @pytest.mark.parametrize(
     ("setting", "sqlstate"), [("lock_timeout", "55P03"), ("statement_timeout", "57014")]
 )
-def test_write_that_stops_waiting_has_no_effect(gateway_pair, owner, statement, setting, sqlstate):
+def test_write_that_stops_waiting_has_no_effect(
+    gateway_pair, owner, statement, setting, sqlstate, is_empty
+):
     writer = gateway_pair.open_session(1)
     execute_statements(writer, "TABLE t", f"SET {setting} = '1s'")
-    with hold_truncation(gateway_pair):
+    with hold_truncation(gateway_pair, is_empty) as old_rows:
         outcome = try_statement(writer, statement)
     # The write passes a reservation that has lapsed.
     expected_rows = {sqlstate: [], "INSERT 0 1": [(1, 1)]}[outcome]
-    assert try_statement(owner, "SELECT * FROM t WHERE id = 1") == expected_rows
+    assert try_statement(owner, "TABLE t ORDER BY id") == old_rows + expected_rows
 
 
 @pytest.mark.parametrize(
