@@ -52,7 +52,8 @@ class BlockingClient {
   /// submissions are cancelled and still report.
   void flush_session(WriteSession& session);
   /// Submits and waits. An error means that nothing was sent; see also WriteResult::error.
-  /// Unlike submit_write, it follows a dropped range to new ranges with other bounds.
+  /// Unlike submit_write, it also follows dropped ranges to one that merges them, and a producer
+  /// follows them to any other bounds.
   Result<WriteResult> write_rows(WriteSession& session, const TableHandle& table,
                                  std::span<const WriteBatch> batches,
                                  const WriteOptions& options = {});

@@ -218,8 +218,9 @@ void Router::install_routes(RemoteTable& remote_table, TableHandle table) {
   if (old_routes) {
     for (const auto& [route, tablet] :
          std::views::zip(old_routes->table->tablets, old_routes->tablets)) {
-      if (tablet->is_deleted && !remote_table.is_dropped)
-        division_count_ += link_successors(*tablet, route.partition, *routes);
+      if (!tablet->is_deleted || remote_table.is_dropped) continue;
+      division_count_ += link_successors(*tablet, route.partition, *routes);
+      removal_count_ += tablet->successors.empty();
     }
   }
   remote_table.routes = std::move(routes);

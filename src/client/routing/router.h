@@ -132,6 +132,8 @@ class Router {
   void observe_split(RemoteTablet& tablet, const TabletError& failure);
   /// Increases whenever a tablet gets several successors.
   uint64_t get_division_count() const { return division_count_; }
+  /// Increases whenever a tablet gets several successors, or is removed without one.
+  uint64_t get_replacement_count() const { return division_count_ + removal_count_; }
   /// Asks the master, and adopts its routes. A request by name waits at most 5 s for a range drop.
   void fetch_table(const pb::GetTableRequest& request, Duration timeout,
                    Callback<TableHandle> on_result);
@@ -187,6 +189,7 @@ class Router {
   std::map<std::pair<ClusterId, TableId>, RemoteTable> foreign_tables_;
   std::map<TableId, RemoteTable> tables_;
   uint64_t division_count_ = 0;
+  uint64_t removal_count_ = 0;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
   TabletMap tablets_to_search_;
   MonotonicTime next_discovery_time_;

@@ -69,6 +69,8 @@ struct Submission : std::enable_shared_from_this<Submission> {
   OperationId id;
   std::shared_ptr<SessionState> session;
   RoutesHandle routes;
+  /// They own the tablets of the divided_writes that have moved to new ranges.
+  std::vector<RoutesHandle> later_routes;
   /// Those of the batches. Empty with ClientOptions::ignores_sql_rules.
   std::vector<WriteSpec> checked_specs;
   WrittenDefinition definition;

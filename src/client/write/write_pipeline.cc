@@ -148,6 +148,52 @@ bool has_current_range(const PendingWrite& write) {
   return false;
 }
 
+/// True if the range of `tablet` was dropped, and the writes of `session` may follow its keys.
+bool may_move_to_new_ranges(const SessionState& session, const RemoteTablet& tablet) {
+  return !session.is_restartable && tablet.is_deleted && tablet.successors.empty() &&
+         !tablet.table->is_dropped;
+}
+
+bool has_common_keys(const Partition& left, const Partition& right) {
+  return left.bucket == right.bucket &&
+         (left.subbucket.contains_offset(right.subbucket.get_first_offset()) ||
+          right.subbucket.contains_offset(left.subbucket.get_first_offset())) &&
+         (left.range.contains_key(right.range.lower) || right.range.contains_key(left.range.lower));
+}
+
+/// Returns the indexes of the tablets in `routes` that have a key of `partition`.
+std::vector<uint32_t> list_overlapping_tablets(const TableRoutes& routes,
+                                               const Partition& partition) {
+  std::vector<uint32_t> indexes;
+  for (uint32_t index = routes.bucket_offsets[partition.bucket];
+       index < routes.bucket_offsets[partition.bucket + 1]; ++index) {
+    if (has_common_keys(routes.table->tablets[index].partition, partition))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+/// True if the tablets that now have the keys of the write's tablet can get rows of its submission
+/// from no other queue. Those would have the same sequence number, and so count as a retry.
+bool has_exclusive_new_tablets(const PendingWrite& write) {
+  if (write.divided_operations != nullptr) return false;
+  const TableRoutes& submitted = *write.submission->routes;
+  const TableRoutes& newest = *write.tablet->table->routes;
+  OperationReader reader;
+  reader.reset_input(write.submission->get_operations(write));
+  if (!reader.advance_run() || !reader.advance_row()) return false;
+  const std::optional<uint32_t> submitted_index = submitted.find_tablet(reader.get_key());
+  const auto is_exclusive = [&](uint32_t index) {
+    const TabletRoute& route = newest.table->tablets[index];
+    return route.origin_id != write.tablet->origin_id &&
+           list_overlapping_tablets(submitted, route.partition).size() == 1;
+  };
+  return submitted_index &&
+         std::ranges::all_of(
+             list_overlapping_tablets(newest, submitted.table->tablets[*submitted_index].partition),
+             is_exclusive);
+}
+
 /// The tablets that a truncation creates have taken part in no commit, and so reject nothing.
 bool lacks_truncating_ddl(const Submission& submission, const TableRoutes& routes) {
   return submission.applied_catalog_time.value_or(kMaxTimestamp) <
@@ -350,12 +396,13 @@ void WritePipeline::hold_submission(Submission& submission) {
 }
 
 bool WritePipeline::has_undivided_queue(SessionState& session) const {
-  if (session.checked_division_count == context_.router.get_division_count()) return false;
-  const auto is_undivided = [](const auto& entry) {
-    return !entry.second.last->tablet->find_chain_end().successors.empty();
+  if (session.checked_division_count == context_.router.get_replacement_count()) return false;
+  const auto is_undivided = [&](const auto& entry) {
+    const RemoteTablet& tablet = entry.second.last->tablet->find_chain_end();
+    return !tablet.successors.empty() || may_move_to_new_ranges(session, tablet);
   };
   if (std::ranges::any_of(session.queues, is_undivided)) return true;
-  session.checked_division_count = context_.router.get_division_count();
+  session.checked_division_count = context_.router.get_replacement_count();
   return false;
 }
 
@@ -527,32 +574,56 @@ void WritePipeline::move_to_successors(PendingWrite& write) {
   finish_write(write);
 }
 
-void WritePipeline::divide_write(const PendingWrite& write) {
+bool WritePipeline::move_to_new_ranges(PendingWrite& write) {
   Submission& submission = *write.submission;
-  std::vector<DividedOperations> parts =
-      divide_operations(*write.tablet, submission.get_operations(write));
-  for (const auto& [successor, part] : std::views::zip(write.tablet->successors, parts)) {
-    if (part.row_numbers.empty()) continue;
-    auto& [divided, operations] = submission.divided_writes.emplace_back();
-    operations = std::move(part.operations);
-    divided = {.submission = &submission,
-               .tablet = successor.get(),
-               .divided_operations = &operations,
-               .operations_size = static_cast<uint32_t>(operations.size()),
-               .first_row = static_cast<uint32_t>(submission.row_indexes.size()),
-               .row_count = static_cast<uint32_t>(part.row_numbers.size()),
-               .part_index = write.part_index,
-               .is_ambiguous = write.is_ambiguous,
-               .is_report_only = write.is_report_only,
-               .min_possible_tablet_id = write.min_possible_tablet_id,
-               .first_attempt = write.first_attempt};
-    for (const uint32_t row_number : part.row_numbers) {
-      submission.row_indexes.push_back(
-          uint32_t{submission.row_indexes[write.first_row + row_number]});
-    }
-    ++submission.unfinished_write_count;
-    enqueue_write(divided, context_.scheduler.get_time());
+  const RoutesHandle routes = write.tablet->table->routes;
+  // A write that may have preceded the drop must not appear again after it.
+  if (write.is_ambiguous || !may_move_to_new_ranges(*submission.session, *write.tablet) ||
+      lacks_truncating_ddl(submission, *routes) || !has_exclusive_new_tablets(write)) {
+    return false;
   }
+  auto parts = route_operations(*routes, submission.get_operations(write));
+  if (!parts) return false;
+  if (write.previous != nullptr) {
+    retry_write(write, 0s);
+    return true;
+  }
+  submission.later_routes.push_back(routes);
+  for (auto& [index, part] : *parts) enqueue_part(write, *routes->tablets[index], std::move(part));
+  finish_write(write);
+  return true;
+}
+
+void WritePipeline::divide_write(const PendingWrite& write) {
+  std::vector<DividedOperations> parts =
+      divide_operations(*write.tablet, write.submission->get_operations(write));
+  for (const auto& [successor, part] : std::views::zip(write.tablet->successors, parts)) {
+    if (!part.row_numbers.empty()) enqueue_part(write, *successor, std::move(part));
+  }
+}
+
+void WritePipeline::enqueue_part(const PendingWrite& write, RemoteTablet& tablet,
+                                 DividedOperations part) {
+  Submission& submission = *write.submission;
+  auto& [divided, operations] = submission.divided_writes.emplace_back();
+  operations = std::move(part.operations);
+  divided = {.submission = &submission,
+             .tablet = &tablet,
+             .divided_operations = &operations,
+             .operations_size = static_cast<uint32_t>(operations.size()),
+             .first_row = static_cast<uint32_t>(submission.row_indexes.size()),
+             .row_count = static_cast<uint32_t>(part.row_numbers.size()),
+             .part_index = write.part_index,
+             .is_ambiguous = write.is_ambiguous,
+             .is_report_only = write.is_report_only,
+             .min_possible_tablet_id = write.min_possible_tablet_id,
+             .first_attempt = write.first_attempt};
+  for (const uint32_t row_number : part.row_numbers) {
+    submission.row_indexes.push_back(
+        uint32_t{submission.row_indexes[write.first_row + row_number]});
+  }
+  ++submission.unfinished_write_count;
+  enqueue_write(divided, context_.scheduler.get_time());
 }
 
 void WritePipeline::fetch_removed_writes(const PendingWrite& first_write) {
@@ -810,7 +881,10 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
       write.submission->session->binding_session) {
     return look_up_removed_write(write);
   }
-  if (tablet.is_deleted) return abandon_write(write, make_deletion_error(tablet));
+  if (tablet.is_deleted) {
+    if (!move_to_new_ranges(write)) abandon_write(write, make_deletion_error(tablet));
+    return;
+  }
   if (!is_transient(code)) return abandon_write(write, failure.error);
   if (code == ErrorCode::kSchemaMismatch) {
     const Result<size_t> row_count =

@@ -9,6 +9,7 @@
 //
 // When a tablet gets several successors, its queue is divided among them from the front. The
 // session's new submissions are held until that queue is empty, so that they cannot overtake it.
+// The same applies to a dropped range, unless the session is restartable.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -26,6 +27,7 @@
 namespace nyala::client_internal {
 
 struct Context;
+struct DividedOperations;
 
 struct WriteQueue {
   PendingWrite* first = nullptr;
@@ -78,7 +80,7 @@ struct SessionState {
   /// The submissions with unfinished writes, by first sequence number.
   absl::btree_map<uint64_t, Submission*> submissions;
   size_t unreported_count = 0;
-  /// The Router::get_division_count at which no queue had to be divided.
+  /// The Router::get_replacement_count at which no queue had to be divided.
   std::optional<uint64_t> checked_division_count;
   /// Counts submissions and cancellations.
   uint64_t request_count = 0;
@@ -150,8 +152,11 @@ class WritePipeline {
   void dispatch_again(PendingWrite& write);
   /// Requires that the write's tablet was split, or is deleted and has applied no attempt.
   void move_to_successors(PendingWrite& write);
+  /// Follows a dropped range to those that now have its keys. Returns false if `write` must fail.
+  bool move_to_new_ranges(PendingWrite& write);
   /// Enqueues the rows of `write` at the successors of its tablet. The caller then finishes it.
   void divide_write(const PendingWrite& write);
+  void enqueue_part(const PendingWrite& write, RemoteTablet& tablet, DividedOperations part);
   bool has_undivided_queue(SessionState& session) const;
   void hold_submission(Submission& submission);
   void schedule_flush(MonotonicTime now);

@@ -1,7 +1,8 @@
 // Repeats the writes of a blocking call whose range was replaced by ranges with other bounds, or
 // whose values were converted for a column's former type.
 //
-// The pipeline orders writes by tablet, so it can only move them to a tablet with the same bounds.
+// The pipeline orders writes by tablet, so it cannot move those of a producer to other bounds, nor
+// those of several tablets to one.
 // After a blocking call, no later submission of the session exists that a repetition would
 // overtake.
 #pragma once
