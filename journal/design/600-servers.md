@@ -106,6 +106,8 @@ For comparison, the leading master of 3,000 idle tablets uses 0.02 cores.
 
 ## Next steps
 
+No expected failure shows these limits. The master's overload is real CPU time, which virtual time omits, and the pace of balancing is only a speed.
+
 - Balancing is still slower on 600 servers than on 60, where the emptiest new server had 60 replicas. One search plans at most 64 moves.
 - A pass still tests each tablet of a changed table for its selection, and copies each server's list of tablets. While a rack is down, every tablet is unhealthy and so is examined.
 - The cluster status examines every tablet: 120 to 150 ms.

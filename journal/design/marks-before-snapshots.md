@@ -51,5 +51,5 @@ The slowest block stays at 8 to 13 times the median. Neither was kept.
 ## What remains
 
 - Joins and scans without keys still get 40001 after a wait.
-- Waiters poll with a growing backoff and have no order, so with 32 sessions the slowest block takes 1 to 3 s. With 256, one took 31 s in a run of 45 s before the last change. A queue on the tablet would end that.
+- Waiters poll with a growing backoff and have no order, so with 32 sessions the slowest block takes 1 to 3 s. With 256, one took 31 s in a run of 45 s before the last change. A queue on the tablet would end that. No test shows it: the effect is a tail latency that depends on the gateway's timers, and the simulator has no gateway.
 - Blocks that use `RETURNING` on two of the rows in any order reached 9 commits/s in 32 sessions. Each deadlock among them costs a wait of 0.1 s or more.

@@ -27,6 +27,6 @@ Guarded one-row upserts. The gateway, three tablet servers and pgbench ran on 6 
 ## What remains
 
 - Logins and exits take no slot. The 5,000 logins took 27 s. When those sessions all disconnected, the last statements took up to 11 s, and none failed.
-  The exits' CPU time is the likely cause, which was not profiled.
+  The exits' CPU time is the likely cause, which was not profiled. No test shows it: the effect is only a latency on saturated CPUs, and the simulator has no gateway.
 - The queue rejects nothing: `statement_timeout` and `max_connections` bound it.
 - Statements that each take more than 0.5 s are not limited.

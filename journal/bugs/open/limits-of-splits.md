@@ -15,3 +15,7 @@
 
 It was suspected that the replicas of a parent could all move during the first of these stalls, after which no server would create the successors. They cannot: the masters change no membership of a tablet whose leader
 reports that it has split. `tests/scenario/master/stalled_split_test.cc` keeps the disks full for 5 minutes beside three empty servers, and the split then completes.
+
+A shorter timeout for staged chunks during a split was rejected by reading. A client renews them only while it calls its transaction, so an idle block and a dead client look alike, and the split would fail a transaction that commits today.
+
+**Tests.** `known_bug_waits_for_the_staged_rows_of_a_dead_client` in `tests/scenario/client/split_test.cc`, and `known_bug_disks_that_fill_during_a_split_stop_its_tablet` in `tests/scenario/client/known_outages_test.cc`.

@@ -9,4 +9,6 @@
 **Options, none built.** Placement needs the present figure, because a move copies every file. So a second figure is needed in the store's status and in the heartbeat.
 Dividing by the link count needs a call that the file system interface lacks. Halving the inherited files is wrong once the sibling has merged or moved.
 
-**No test.** One split of 100,000 rows did not show it: the merges ended between two updates of the metric, and no setting delays them.
+Dividing by the number of tablets that descend from a file's writer needs that writer's depth, which the manifest lacks: a rowset only has a flag, and the history retains files of several generations.
+
+**Test.** `known_bug_linked_files_count_twice` in `tests/scenario/client/known_outages_test.cc`. While one tablet becomes eight, the table shows 7.8 times its final size.

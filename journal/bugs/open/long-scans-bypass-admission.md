@@ -12,4 +12,4 @@ Reads at the timestamp of a recent write can hold other queries at two a second.
 **Fix.** None was built. A queue in front of the executor lets the snapshot age all the same. A second admission for long scans needs their cost before they start,
 and would make a short query wait behind them whenever that estimate is wrong.
 
-**Test.** None. The effect is a latency that depends on the cost of reverting writes, and the simulator's scans have a fixed cost.
+**Test.** `tests/scenario/client/known_outages_test.cc` shows that reads at a chosen timestamp, and statements with several scans, are never rejected. None shows the effect of long scans: it is a latency that depends on the cost of reverting writes, and the simulator's scans have a fixed cost.

@@ -19,4 +19,4 @@ A server that loses one leader also builds its views again.
 2. Keep the rows of an absent tablet until their memory is needed, instead of for 256 scans.
 3. Partition a copy by hash, so that several threads can extend it.
 
-**Test.** None for what remains. One server with 24 million rows shows it after a restart.
+**Test.** None for what remains. One server with 24 million rows shows it after a restart, but only as a duration, which no test may assert. In the simulator, building a cache takes no time.

@@ -26,3 +26,5 @@ An upsert that moves a row to another partition succeeds, where PostgreSQL rejec
 A fix needs partitions that are tables in the catalog, behind a cluster version. It was not attempted.
 
 **Test.** `tests/known_bugs/test_partition_is_a_view.py`, an expected failure.
+
+`tests/known_bugs/test_pre_data_dump_of_partition.py` has the 0A000.

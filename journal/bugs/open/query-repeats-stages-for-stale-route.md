@@ -10,3 +10,5 @@
 is delayed but succeeds (`an_attempt_with_stale_routes_does_not_use_up_the_timeout` in `tests/scenario/client/query_test.cc`).
 
 **Open.** The stages are still repeated. A task that has not read its inputs yet could be sent to another replica.
+
+**Test.** `known_bug_a_stale_route_repeats_all_stages` in `tests/scenario/client/query_test.cc`.

@@ -10,3 +10,5 @@ when it was removed, 0.7 s after this one began. Rerouting took 0.35 s. The clie
 "not the leader", 0.8 s after its transfer. What the write waited for there was not traced.
 
 **Fix.** None was tried.
+
+**Test.** `known_bug_a_write_times_out_during_moves_across_a_broken_link` in `tests/scenario/client/known_outages_test.cc`. It has delays of up to 70 ms, and not the seed's schedule.

@@ -23,6 +23,15 @@ A write takes about 0.15 s, and the slowest of a run 0.9 to 1.5 s in 20 seeds. B
 
 **Fix.** None was tried. A successor could hold a write until it has opened, but that saves only the client's retry delay of up to 0.1 s, and neither the flush, the creation nor the election. In seed 818010423, writes that may have applied went to the truncated tablet once more before their lookup, which cost 0.3 s.
 
+Pauses between the generations were simulated by doubling the tablet count every 20 s. The slowest write of that stream, in seconds, in six seeds:
+
+| Delays of up to | One split | 1 to 32 tablets at once | With pauses |
+|---|---|---|---|
+| 20 ms | 0.3 to 0.5 | 0.7 to 1.0 | 0.5 to 0.6 |
+| 70 ms | 1.9 to 2.6 | 3.2 to 4.1 | 2.0 to 4.4 |
+
+They were not built: with the test's delays even one split exceeds the timeout, and a transaction waits only 5 s for the whole expansion of a small table.
+
 Not counting these waits toward the timeout, as queries do, was rejected: callers use a write's timeout as a bound on its duration.
 
 **Test.** `known_bug_a_write_times_out_during_repeated_splits` in `tests/scenario/client/split_test.cc`. It needs longer delays: with 20 ms, such a stream had no timeout in eight seeds.

@@ -1,6 +1,8 @@
 // Distributed queries: their rows under every way of moving data, and their failures.
 #include "client/query.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "exec/expression_builder.h"
 #include "exec/query/query_validation.h"
 #include "protocol/query_protocol.h"
@@ -215,6 +217,20 @@ TEST_F(QueryTest, an_attempt_with_stale_routes_does_not_use_up_the_timeout) {
   ASSERT_TRUE(result) << result.error().message;
   EXPECT_GT(result->attempt_count, 1);
   EXPECT_EQ(get_count(*result), 999);
+}
+
+// journal/bugs/open/query-repeats-stages-for-stale-route.md
+TEST_F(QueryTest, known_bug_a_stale_route_repeats_all_stages) {
+  cluster_options_.master.split_tablet_retention = 0s;
+  load_table(1000);
+  ASSERT_EQ(check_ok(run_query(make_join_plan())).attempt_count, 1);
+  pb::TableChange change;
+  change.set_set_tablet_count(7);
+  change_table(change);
+  get_simulation().run_for(10s);
+  const QueryResult result = check_ok(run_query(make_join_plan()));
+  EXPECT_EQ(get_count(result), 999);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.attempt_count, 1), "attempt_count");
 }
 
 TEST_F(QueryTest, computes_equal_scans_once) {

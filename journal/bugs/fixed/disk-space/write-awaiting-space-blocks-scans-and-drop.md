@@ -20,3 +20,5 @@ refuses what the file system reports as free.
 **Cost.** With less than 2 GiB free, a write that needs a larger segment takes 50 ms longer.
 
 **Test.** The first two tests of `tests/scenario/master/full_disk_test.cc`.
+
+What remains is `known_bug_an_entry_that_no_replica_can_store_blocks_reads` in `tests/scenario/client/known_outages_test.cc`.

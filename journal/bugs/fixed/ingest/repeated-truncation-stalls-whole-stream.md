@@ -22,3 +22,5 @@ New tables and columns are copied from the same snapshot after a reload, because
 **Cost.** Each truncation still reloads its table. An attempt takes a transaction ID on the source. A role that can read only some columns can still stall. [A standby](standby-source-stalls-and-misses-ddl.md) needs another method.
 
 **Test.** `test_stream_advances_during_repeated_truncations` in `tests/process/ingest/postgres/test_stalled_streams.py`.
+
+The remaining stall is in `tests/known_bugs/test_truncations_stall_ingest.py`.

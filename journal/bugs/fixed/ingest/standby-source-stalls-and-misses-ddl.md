@@ -12,3 +12,5 @@ Two equal readings of the position are not enough, because a commit is visible b
 **Cost.** The replay waits during the reload, and cancels it after `max_standby_streaming_delay`. A new table, or one whose publication has changed, still needs a slot's snapshot, and so a pause in the truncations.
 
 **Test.** The last two tests of `tests/process/ingest/postgres/test_standbys.py`.
+
+The remaining stall is in `tests/known_bugs/test_truncations_stall_ingest.py`.

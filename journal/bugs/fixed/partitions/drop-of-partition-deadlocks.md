@@ -11,3 +11,5 @@
 **Cost.** It can still deadlock, as before, if both kinds of users arrive while it waits. A transaction whose earlier statement has locked the table can still deadlock with a query of a partition that it drops later.
 
 **Test.** `test_change_of_a_partition_waits_for_a_user_of_its_table` and the next test in `tests/sql/ddl/test_partitions_as_tables.py`.
+
+The remaining deadlock is `tests/known_bugs/test_partition_ddl_deadlocks.py`.

@@ -15,3 +15,5 @@ Waiting without a limit would have turned an unknown outcome into a table that c
 **Cost.** Those 20 s. The record files keep their space until the archive is written.
 
 **Test.** `survive_truncations_with_file_errors` and `survive_a_truncation_on_full_disks` in `tests/scenario/client/removed_records_test.cc`.
+
+What is not covered has an expected failure in `tests/scenario/client/known_outages_test.cc`.

@@ -20,3 +20,5 @@ It also does not find the successors of a split whose parent has been deleted.
 **Cost.** While the masters are down, a client with a failing tablet sends one request a second to each server that it knows.
 
 **Test.** `MovedTabletTest` in `tests/scenario/client/moved_tablet_test.cc`, and `tests/process/cluster/test_moved_tablets.py`.
+
+What remains has two expected failures in `tests/scenario/client/known_outages_test.cc`.
