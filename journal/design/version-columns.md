@@ -9,7 +9,7 @@
 | A write compares the expiry with its own timestamp, and a merge purges only expired rows | A tombstone lasts until a merge | Replicas merge at different times |
 | A transaction executes with the expiry at its prepare | At its commit timestamp | The vote would have checked other outcomes than the execution gives. The work therefore saves its prepare time, which also holds back the purge |
 | A tie goes to the later write, but never revives a deleted row | A tie is skipped | `UPDATE ... SET note = 'x', version = version` must apply, and a replayed upsert must not undo the `DELETE` that followed it |
-| A plain `INSERT` or `COPY` is an upsert that reads nothing | Predict its count in a transaction | Such writes commute, so writers of a hot key need not conflict. The count then includes skipped rows |
+| A plain `INSERT` or `COPY` is an upsert that reads nothing | Predict its count in a transaction | Such writes commute, so writers of a hot key need not conflict. The count then included skipped rows, so it now [stems from a read](../bugs/fixed/sql-writes/plain-insert-reports-outdated-rows.md) that the commit does not require |
 | An update of a key is refused | Delete and insert | With `SET id = id + 1`, the statement's own tombstones would discard rows |
 
 The share of a rowset's tombstones that has expired is interpolated from the bounds of the flag column. Counting all of them would merge the same rowset forever.

@@ -79,8 +79,7 @@ def test_random_statements_match_a_model(session, begin):
             event = generator.randrange(3), round_index + generator.randrange(4), str(index)
             row_count = session.execute(template.format(*event)).rowcount
             is_applied = apply_to_model(model, template, *event)
-            is_counted = is_applied or (template == PLAIN_INSERT and begin is not None)
-            assert row_count == is_counted, template.format(*event)
+            assert row_count == is_applied, template.format(*event)
             if generator.random() < 0.3:
                 check_rows()
         if begin:
@@ -98,13 +97,81 @@ def test_copy_keeps_the_highest_version_of_each_key(open_session, is_autocommit)
         "INSERT INTO t VALUES (1, 5, 'old'), (2, 5, 'old'), (3, 5, 'old'), (4, 5, 'old')",
         "DELETE FROM t WHERE id IN (3, 4)",
     )
-    with session.cursor().copy("COPY t FROM STDIN") as copy:
+    cursor = session.cursor()
+    with cursor.copy("COPY t FROM STDIN") as copy:
         for row in [(1, 7, "new"), (1, 6, "late"), (2, 4, "late"), (3, 5, "late"), (4, 6, "new")]:
             copy.write_row(row)
+    assert cursor.rowcount == 2
     expected = [(1, 7, "new"), (2, 5, "old"), (4, 6, "new")]
     assert try_statement(session, READ_ROWS) == expected
     session.commit()
     assert try_statement(session, READ_ROWS) == expected
+
+
+@pytest.mark.parametrize("begin", ["SELECT", "BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"])
+@pytest.mark.parametrize(
+    ("clause", "row_count"), [("", 40), ("", 70_000), ("RETURNING", 40), ("RETURNING", 9_000)]
+)
+def test_a_plain_insert_counts_and_returns_only_the_applied_rows(session, begin, clause, row_count):
+    create_table(session)
+    generator = random.Random(row_count)
+    model = {}
+    session.execute(begin)
+    for round_index in range(3):
+        events = [
+            (generator.randrange(row_count // 2), round_index + generator.randrange(4), str(index))
+            for index in range(row_count)
+        ]
+        expected = []
+        for event in events:
+            old_note = model.get(event[0], (None, None))[1]
+            if apply_to_model(model, PLAIN_INSERT, *event):
+                expected.append((*event, old_note))
+        cursor = session.execute(
+            "INSERT INTO t SELECT * FROM unnest(%s::int[], %s::int[], %s::text[]) "
+            + (clause and "RETURNING *, old.note"),
+            list(map(list, zip(*events, strict=True))),
+        )
+        assert cursor.rowcount == len(expected)
+        assert not clause or cursor.fetchall() == expected
+        session.execute("DELETE FROM t WHERE id % 3 = 0")
+        model |= {key: (version, None) for key, (version, _) in model.items() if key % 3 == 0}
+    session.commit()
+    assert try_statement(session, READ_ROWS) == [
+        (key, *row) for key, row in sorted(model.items()) if row[1] is not None
+    ]
+
+
+def test_a_pipeline_of_plain_inserts_counts_only_the_applied_rows(session):
+    create_table(session)
+    execute_statements(session, "INSERT INTO t VALUES (1, 5)", "BEGIN")
+    cursor = session.cursor()
+    cursor.executemany("INSERT INTO t VALUES (%s, %s)", [(1, 4), (2, 2), (2, 1), (1, 6), (3, 1)])
+    assert cursor.rowcount == 3
+
+
+def test_a_plain_insert_counts_after_the_writes_of_its_function(session):
+    create_table(session)
+    session.execute("""CREATE FUNCTION insert_newer(key int) RETURNS text LANGUAGE sql
+        AS $$ INSERT INTO t VALUES (key, 9, 'newer') RETURNING note $$; BEGIN""")
+    statement = "INSERT INTO t SELECT {}, v, CASE v WHEN 2 THEN insert_newer({}) END"
+    statement += " FROM generate_series(1, 3) v"
+    assert try_statement(session, statement.format(1, 1)) == "INSERT 0 1"
+    assert try_statement(session, statement.format(2, 2) + " RETURNING version") == [(1,)]
+    session.commit()
+    assert try_statement(session, READ_ROWS) == [(1, 9, "newer"), (2, 9, "newer")]
+
+
+@pytest.mark.parametrize(("clause", "expected"), [("", "COMMIT"), (" RETURNING id", "40001")])
+def test_a_higher_version_conflicts_only_with_a_returned_row(
+    session, open_session, clause, expected
+):
+    create_table(session)
+    execute_statements(session, "INSERT INTO t VALUES (1, 1)", "BEGIN")
+    session.execute(PLAIN_INSERT.format(1, 2, "late") + clause)
+    open_session().execute(PLAIN_INSERT.format(1, 3, "new"))
+    assert try_statement(session, "COMMIT") == expected
+    assert try_statement(session, READ_ROWS) == [(1, 3, "new")]
 
 
 def test_a_plain_insert_replaces_the_whole_row(session):

@@ -200,7 +200,9 @@ uint64_t copy_into_table(const CopyStmt* statement, Relation relation, Relation 
   }
   CopyReader reader(statement, relation, parse_state, executor, dump_reader);
   // A simple query sends its command tag after the commit, which finds the duplicate keys.
-  const bool is_immediate = query_string == debug_query_string && !IsTransactionBlock();
+  // That commit does not correct the tag for the rows with an outdated version.
+  const bool is_immediate =
+      query_string == debug_query_string && !IsTransactionBlock() && !has_version_column(relation);
   const uint64_t row_count =
       cpp_call([&] { return write_rows(reader, plan, relation, executor, is_immediate); });
   reader.close_reader();

@@ -257,7 +257,8 @@ BatchBuilder& EvaluatedWriter::get_builder(ClauseState& clause, OperationKind ki
   return builder.emplace(schema_, std::move(spec), ChunkOptions{});
 }
 
-void EvaluatedWriter::append_operation(const QueuedRow& queued, OperationKind kind) {
+void EvaluatedWriter::append_operation(const QueuedRow& queued, OperationKind kind,
+                                       PendingRow& pending) {
   written_keys_.insert_key(queued.key, 0);
   BatchBuilder& builder = get_builder(clauses_[queued.clause_index], kind);
   values_.assign(source_.get_key_values().begin(), source_.get_key_values().end());
@@ -269,16 +270,21 @@ void EvaluatedWriter::append_operation(const QueuedRow& queued, OperationKind ki
     }
   });
   builder.append_row(values_);
+  if (plan_.allows_repeated_keys) {
+    apply_operation(schema_, builder.batch, builder.batch.rows.row_count - 1, pending);
+    // The commit requires this operation to apply, and it sets every column.
+    pending.is_determined = true;
+  }
   if (builder.is_full()) buffer_operations();
 }
 
-void EvaluatedWriter::move_row(const QueuedRow& queued) {
+void EvaluatedWriter::move_row(const QueuedRow& queued, PendingRow& pending) {
   // A tombstone of the new key would discard the row.
   if (schema_.version_column) {
     throw_unsupported("the key of a table with a version column cannot be updated",
                       "Delete the row, and insert another.");
   }
-  append_operation(queued, OperationKind::kDelete);
+  append_operation(queued, OperationKind::kDelete, pending);
   deferred_inserts_->add_row(new_row_);
   ++moved_row_count_;
   if (!is_insertion(plan_.command)) return;
@@ -388,7 +394,7 @@ bool EvaluatedWriter::replaces_unseen_value(const QueuedRow& queued, const Pendi
 
 void EvaluatedWriter::write_row(const QueuedRow& queued, PendingRow& pending) {
   if (!is_insertion(plan_.command)) reject_nested_write(queued, writes_.get_first_operation());
-  const bool is_written = refresh_row(queued.key, pending);
+  const bool is_written = refresh_row(queued.key, pending) && !plan_.allows_repeated_keys;
   const OperationIndex next_operation = get_transaction().get_writes().get_operation_count();
   const RowAction action = pg_call([&] { return evaluate_row(queued, pending, is_written); });
   if (action == RowAction::kIgnore) return;
@@ -404,17 +410,20 @@ void EvaluatedWriter::write_row(const QueuedRow& queued, PendingRow& pending) {
     return checks_->skipped.check_version(queued.key, checks_->read_timestamp);
   }
   reject_nested_write(queued, next_operation);
+  const bool has_old_row = pending.row.has_value();
   if (action == RowAction::kMove) {
     check_written_row(queued, pending, checks_->moved);
-    move_row(queued);
+    move_row(queued, pending);
   } else {
     check_written_row(queued, pending, checks_->written);
-    append_operation(queued, is_deletion(queued) ? OperationKind::kDelete
-                             : pending.row       ? OperationKind::kUpdate
-                                                 : OperationKind::kInsert);
+    append_operation(queued,
+                     is_deletion(queued) ? OperationKind::kDelete
+                     : has_old_row       ? OperationKind::kUpdate
+                                         : OperationKind::kInsert,
+                     pending);
   }
   pg_call([&] {
-    if (!pending.row) return returning_.add_row(nullptr, source_.get_proposed_row());
+    if (!has_old_row) return returning_.add_row(nullptr, source_.get_proposed_row());
     returning_.add_row(old_row_, is_deletion(queued) ? nullptr : new_row_);
   });
 }

@@ -96,8 +96,9 @@ class EvaluatedWriter {
   void skip_row(const std::string& key, const PendingRow& pending);
   void insert_unmatched_row(const QueuedRow& queued);
   void check_written_row(const QueuedRow& queued, const PendingRow& pending, RowChecks& checks);
-  void move_row(const QueuedRow& queued);
-  void append_operation(const QueuedRow& queued, OperationKind kind);
+  void move_row(const QueuedRow& queued, PendingRow& pending);
+  /// Applies the operation to `pending` if another queued row may write its key.
+  void append_operation(const QueuedRow& queued, OperationKind kind, PendingRow& pending);
   BatchBuilder& get_builder(ClauseState& clause, OperationKind kind);
   /// Buffers the evaluated rows, except for DeferredInserts.
   void buffer_operations();

@@ -258,6 +258,41 @@ void StatementWrites::check_replaced_rows(const ColumnBatch& rows) {
   checks.flush_checks();
 }
 
+std::vector<bool> StatementWrites::compare_versions(const WriteBatch& batch) {
+  const Schema& schema = get_schema();
+  // Otherwise another write may have followed this object's, and only the buffer has both.
+  const bool skips_own_operations =
+      &own_operations_ == &unshared_operations_ && !has_nested_operations();
+  if (!skips_own_operations) written_versions_.clear_keys();
+  const std::vector<std::string> keys = encode_keys(batch.rows, schema.key_columns.size());
+  RowRequest request{.operation_limit = skips_own_operations
+                                            ? first_operation_
+                                            : get_transaction().get_writes().get_operation_count(),
+                     .accepts_stale_rows = true};
+  for (const std::string& key : keys) {
+    if (!written_versions_.find_key(key)) request.keys.push_back(key);
+  }
+  const auto pending_rows = read_pending_rows(relation_, std::move(request));
+
+  const std::vector<Assignment>& assignments = batch.spec.assignments;
+  const size_t assignment_index =
+      std::ranges::find(assignments, schema.version_column, &Assignment::column) -
+      assignments.begin();
+  const Column& versions = batch.rows.columns[schema.key_columns.size() + assignment_index];
+  std::vector<bool> is_row_current(keys.size(), true);
+  for (size_t row = 0; row < keys.size(); ++row) {
+    const int64_t version = versions.get_int64(row);
+    if (const std::optional<uint64_t> written_version = written_versions_.find_key(keys[row])) {
+      is_row_current[row] = version >= static_cast<int64_t>(*written_version);
+    } else if (const auto pending = pending_rows.find(keys[row]); pending != pending_rows.end()) {
+      is_row_current[row] = !is_outdated_version(schema, pending->second, version);
+    }
+    if (is_row_current[row])
+      written_versions_.insert_key(keys[row], 0) = static_cast<uint64_t>(version);
+  }
+  return is_row_current;
+}
+
 bool StatementWrites::is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp) {
   GatewayTransaction& transaction = get_transaction();
   if (scan_timestamp_ &&
@@ -458,8 +493,10 @@ std::vector<bool> StatementWrites::buffer_validated_rows(BatchBuilder rows, bool
     if (is_atomic_commit_enabled()) {
       rows.options.allowed_outcomes = get_applied_outcomes(rows.batch.spec.kind);
     }
+  } else if (rows.options.is_replacing_insert && !is_immediate_) {
+    is_row_applied = compare_versions(rows.batch);
   }
-  row_count_ += rows.batch.rows.row_count;
+  row_count_ += std::ranges::count(is_row_applied, true);
   append_operations(std::move(rows.batch), rows.options);
   return is_row_applied;
 }

@@ -93,7 +93,7 @@ class StatementWrites {
   /// Declares that each blind row other than an insert is the first of its key in this object.
   void assume_distinct_blind_keys() { has_distinct_blind_keys_ = true; }
   /// The part of that which follows the validation. Returns for each row whether it applies, which
-  /// without `needs_prediction` is assumed.
+  /// without `needs_prediction` is assumed, except by a replacing insert that is not immediate.
   std::vector<bool> buffer_validated_rows(BatchBuilder rows, bool needs_prediction);
   /// Must precede the statement's first read and its first operation.
   void resolve_earlier_statements();
@@ -121,6 +121,9 @@ class StatementWrites {
   /// Under REPEATABLE READ, requires that no stored row with a key of `rows` is newer than the
   /// snapshot.
   void check_replaced_rows(const ColumnBatch& rows);
+  /// Returns for each row of a replacing insert whether its version is current. It marks no key,
+  /// and the commit requires no outcome, so that the writers of a key do not conflict.
+  std::vector<bool> compare_versions(const WriteBatch& batch);
   /// True if the stored row with `key` may stem from a transaction that PostgreSQL would have made
   /// wait for this one, or from one that has moved a row since the scan.
   bool is_duplicate_of_conflict(const std::string& key, Timestamp read_timestamp);
@@ -154,6 +157,8 @@ class StatementWrites {
   Timestamp scan_timestamp_;
   /// Of a plain insert.
   KeyIndex inserted_keys_;
+  /// Of a replacing insert: the version that it has last given to each key.
+  KeyIndex written_versions_;
   uint64_t row_count_ = 0;
 };
 

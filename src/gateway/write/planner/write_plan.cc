@@ -62,7 +62,8 @@ List* encode_write_plan(const WritePlan& plan) {
   for (List* element :
        {make_integer_list(plan.relation_id, plan.command, plan.is_blind, plan.has_volatile_source,
                           plan.can_queue_rows, plan.has_unchecked_reads, plan.has_self_reference,
-                          plan.assigns_read_values, plan.scans_target, plan.is_deferrable),
+                          plan.assigns_read_values, plan.scans_target, plan.is_deferrable,
+                          plan.allows_repeated_keys),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
         plan.returning, plan.blind_values, plan.program, plan.program_inputs, plan.merge_clauses,
         plan.input_writes, plan.partition_checks}) {
@@ -92,6 +93,7 @@ WritePlan decode_write_plan(const List* encoded) {
           .assigns_read_values = get_integer(7) != 0,
           .scans_target = get_integer(8) != 0,
           .is_deferrable = get_integer(9) != 0,
+          .allows_repeated_keys = get_integer(10) != 0,
           .merge_clauses = get_list(9),
           .input_writes = get_list(10),
           .partition_checks = get_list(11)};

@@ -85,6 +85,9 @@ struct WritePlan {
   /// The statement is one blind write whose rows depend only on its parameters. So do its results,
   /// apart from its count and errors, and a rollback undoes all but its use of sequences.
   bool is_deferrable = false;
+  /// The kUpsert stands for a plain INSERT into a table with a version column, whose rows may have
+  /// equal keys.
+  bool allows_repeated_keys = false;
   /// Read it with list_clauses. The source column after the key has the index of a row's clause, or
   /// NULL for a row that is not written. An inserted row's key is NULL.
   List* merge_clauses = NIL;

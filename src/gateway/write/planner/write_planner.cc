@@ -197,6 +197,21 @@ void classify_function_calls(WritePlan& plan, Query* source, const List* with_cl
   }
 }
 
+/// Turns a plain INSERT into the upsert that replaces the whole row.
+void convert_to_replacing_upsert(StatementPart& part) {
+  part.plan.command = WriteCommand::kUpsert;
+  part.plan.allows_repeated_keys = true;
+  for (int index = 0; index < RelationGetNumberOfAttributes(part.relation); ++index) {
+    const FormData_pg_attribute& column = *TupleDescAttr(RelationGetDescr(part.relation), index);
+    if (column.attisdropped || list_member_int(part.key_attributes, column.attnum)) continue;
+    Var* proposed_value = makeVar(INNER_VAR, column.attnum, column.atttypid, column.atttypmod,
+                                  column.attcollation, 0);
+    part.plan.assignments = lappend(
+        part.plan.assignments,
+        makeTargetEntry(reinterpret_cast<Expr*>(proposed_value), column.attnum, nullptr, false));
+  }
+}
+
 /// Turns the query of `part` into its source query. See split_statement for `statement`.
 void split_part(StatementPart& part, Query* statement) {
   Query* const query = part.query;
@@ -206,6 +221,11 @@ void split_part(StatementPart& part, Query* statement) {
   }
   part.plan = split_statement(query, statement, part.relation, part.key_attributes);
   part.plan.partition_checks = part.partition_checks;
+  // Only a read shows which rows are outdated, and must not be returned.
+  if (part.plan.command == WriteCommand::kInsert && part.plan.returning != NIL &&
+      has_version_column(part.relation)) {
+    convert_to_replacing_upsert(part);
+  }
   classify_function_calls(part.plan, query, part.definition != nullptr ? statement->cteList : NIL,
                           part.relation);
   part.deferred_columns = list_stateful_returning_columns(part.plan, query);
