@@ -3,7 +3,6 @@
 journal/bugs/open/differences-from-postgresql.md has the causes.
 """
 
-import nyala
 import pytest
 from known_bugs.marks import assert_equal, deterministic_bug
 from sql.statements import try_statement
@@ -44,13 +43,3 @@ def test_a_duplicate_key_precedes_the_error_of_a_returned_function(sessions):
         AS 'BEGIN RETURN 1 / $1; END'""")
     statement = "INSERT INTO t VALUES (1, 0) RETURNING invert(value)"
     assert_equal("23505", try_statement(session, statement))
-
-
-def test_a_char_guard_keeps_a_greater_value_with_a_control_character(create_cluster):
-    cluster = create_cluster(masters=1, tservers=1)
-    session = cluster.open_connection()
-    session.execute("CREATE TABLE t (id int PRIMARY KEY, value char(3))")
-    session.execute("INSERT INTO t VALUES (1, E'a\\tb')")
-    table = nyala.connect(cluster.directory).open_table("t")
-    table.upsert({"id": [1], "value": ["a"]}, guard="value")
-    assert_equal([("a\tb",)], try_statement(session, "SELECT value FROM t"))

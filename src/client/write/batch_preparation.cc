@@ -23,10 +23,24 @@ Result<std::vector<WriteBatch>> prepare_batches(Context& context, const Table& t
     }
     batches = prepared;
   }
-  if (context.options.trusts_sql_values) return prepared;
-  ASSIGN_OR_RETURN(std::vector<WriteBatch> normalized,
-                   normalize_sql_values(table.sql_rules, table.schema, batches));
-  return normalized.empty() ? std::move(prepared) : std::move(normalized);
+  if (!context.options.trusts_sql_values) {
+    ASSIGN_OR_RETURN(std::vector<WriteBatch> normalized,
+                     normalize_sql_values(table.sql_rules, table.schema, batches));
+    if (!normalized.empty()) {
+      prepared = std::move(normalized);
+      batches = prepared;
+    }
+  }
+  for (size_t index = 0; index < batches.size(); ++index) {
+    const WriteSpec& spec = batches[index].spec;
+    if (!spec.program.empty() ||
+        make_char_guard_program(table.sql_rules, table.schema, spec).empty())
+      continue;
+    RETURN_IF_ERROR(validate_write_batch(table.schema, batches[index]));
+    if (prepared.empty()) prepared.assign_range(batches);
+    add_char_guard_program(table.sql_rules, table.schema, prepared[index]);
+  }
+  return prepared;
 }
 
 }  // namespace nyala::client_internal

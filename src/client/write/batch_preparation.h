@@ -12,8 +12,9 @@ namespace nyala::client_internal {
 
 struct Context;
 
-/// Adds missing hidden keys, and applies normalize_sql_values unless the client trusts the values.
-/// Returns no batch if that changes nothing. The keys are new, unless `producer_keys` is set.
+/// Adds missing hidden keys, applies normalize_sql_values unless the client trusts the values, and
+/// then add_char_guard_program. Returns no batch if that changes nothing. The keys are new, unless
+/// `producer_keys` is set.
 Result<std::vector<WriteBatch>> prepare_batches(
     Context& context, const Table& table, std::span<const WriteBatch> batches,
     std::optional<HiddenKeyGenerator> producer_keys = {});

@@ -5,6 +5,8 @@
 #include <ranges>
 
 #include "client/write/sql_type_text.h"
+#include "common/data/row_program.h"
+#include "exec/expression_builder.h"
 
 namespace nyala {
 namespace {
@@ -74,8 +76,16 @@ NormalizedColumn normalize_text(const Column& values, const SqlType& type) {
   return normalized;
 }
 
+/// Returns the column of `assignment` if its guard compares the order of values, or nullptr.
+const ColumnSchema* find_ordered_guard(const Schema& schema, const Assignment& assignment) {
+  const bool needs_order = assignment.guard == VersionGuard::kGreater ||
+                           assignment.guard == VersionGuard::kGreaterOrEqual;
+  return needs_order ? schema.find_column(assignment.column) : nullptr;
+}
+
 /// Returns the column in which `spec` stores its batch column `index`, or nullptr. A text key
 /// counts even in a lookup, because only the stored form of a char(n) or an enum value finds a row.
+/// So does a text that is only a guard.
 const ColumnSchema* find_stored_column(const Schema& schema, const WriteSpec& spec, size_t index) {
   if (index < schema.key_columns.size()) {
     const bool may_insert =
@@ -86,16 +96,18 @@ const ColumnSchema* find_stored_column(const Schema& schema, const WriteSpec& sp
   index -= schema.key_columns.size();
   if (index >= spec.assignments.size()) return nullptr;
   const Assignment& assignment = spec.assignments[index];
-  return assignment.sets_on_insert || assignment.update_action != UpdateAction::kKeep
-             ? schema.find_column(assignment.column)
-             : nullptr;
+  if (assignment.sets_on_insert || assignment.update_action != UpdateAction::kKeep)
+    return schema.find_column(assignment.column);
+  const ColumnSchema* guard = find_ordered_guard(schema, assignment);
+  return guard != nullptr && guard->type.kind == TypeKind::kText ? guard : nullptr;
 }
 
-/// Returns the column of `assignment` if its guard compares the order of values, or nullptr.
-const ColumnSchema* find_ordered_guard(const Schema& schema, const Assignment& assignment) {
-  const bool needs_order = assignment.guard == VersionGuard::kGreater ||
-                           assignment.guard == VersionGuard::kGreaterOrEqual;
-  return needs_order ? schema.find_column(assignment.column) : nullptr;
+/// Returns the result of find_ordered_guard if that is a char(n), or nullptr.
+const ColumnSchema* find_char_guard(const SqlRules& rules, const Schema& schema,
+                                    const Assignment& assignment) {
+  const ColumnSchema* column = find_ordered_guard(schema, assignment);
+  const auto type = column == nullptr ? std::nullopt : find_text_stored_type(rules, *column);
+  return type && type->name == "character" ? column : nullptr;
 }
 
 Result<void> validate_name_length(std::string_view name) {
@@ -142,10 +154,8 @@ Result<void> check_guard_values(const SqlRules& rules, const Schema& schema,
   for (const auto& [assignment, values] :
        std::views::zip(batch.spec.assignments,
                        std::views::drop(batch.rows.columns, std::ssize(schema.key_columns)))) {
-    const ColumnSchema* column = find_ordered_guard(schema, assignment);
+    const ColumnSchema* column = find_char_guard(rules, schema, assignment);
     if (column == nullptr || values.get_type().kind != TypeKind::kText) continue;
-    const auto type = find_text_stored_type(rules, *column);
-    if (!type || type->name != "character") continue;
     for (size_t row = 0; row < values.get_row_count(); ++row) {
       if (values.is_null(row) || std::ranges::none_of(values.get_bytes(row), is_control_character))
         continue;
@@ -156,6 +166,45 @@ Result<void> check_guard_values(const SqlRules& rules, const Schema& schema,
     }
   }
   return {};
+}
+
+std::string make_char_guard_program(const SqlRules& rules, const Schema& schema,
+                                    const WriteSpec& spec) {
+  if (rules.column_types.empty() || spec.kind == OperationKind::kInsert) return {};
+  RowProgram program;
+  for (size_t index = 0; index < spec.assignments.size(); ++index) {
+    const ColumnSchema* column = find_char_guard(rules, schema, spec.assignments[index]);
+    if (column == nullptr) continue;
+    const Expression stored = make_stored_reference(column->id, column->type);
+    const Expression padded = make_value_reference(index, column->type);
+    const Expression unpadded =
+        make_value_reference(spec.assignments.size() + program.conditions.size(), column->type);
+    // A value without control characters exceeds the stored one if and only if its unpadded form
+    // exceeds the stored bytes. The guard decides for equal values.
+    const ExpressionKind comparison = spec.assignments[index].guard == VersionGuard::kGreater
+                                          ? ExpressionKind::kGreater
+                                          : ExpressionKind::kGreaterOrEqual;
+    program.conditions.push_back(make_predicate(
+        ExpressionKind::kOr, {make_predicate(comparison, {unpadded, stored}),
+                              make_predicate(ExpressionKind::kEqual, {padded, stored})}));
+  }
+  return program.conditions.empty() ? std::string() : encode_row_program(program);
+}
+
+void add_char_guard_program(const SqlRules& rules, const Schema& schema, WriteBatch& batch) {
+  batch.spec.program = make_char_guard_program(rules, schema, batch.spec);
+  for (size_t index = 0; index < batch.spec.assignments.size(); ++index) {
+    const ColumnSchema* column = find_char_guard(rules, schema, batch.spec.assignments[index]);
+    if (column == nullptr) continue;
+    const Column& values = batch.rows.columns[schema.key_columns.size() + index];
+    Column unpadded_values(column->type);
+    for (size_t row = 0; row < batch.rows.row_count; ++row) {
+      const std::string_view text = values.is_null(row) ? "" : values.get_bytes(row);
+      unpadded_values.append_bytes(text.substr(0, text.find_last_not_of(' ') + 1));
+    }
+    batch.spec.parameter_types.push_back(column->type);
+    batch.rows.columns.push_back(std::move(unpadded_values));
+  }
 }
 
 Result<std::vector<WriteBatch>> normalize_sql_values(const SqlRules& rules, const Schema& schema,

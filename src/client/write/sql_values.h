@@ -30,6 +30,13 @@ Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, cons
 /// ignores.
 Result<void> check_guard_values(const SqlRules& rules, const Schema& schema,
                                 const WriteBatch& batch);
+/// Returns the row program that completes the char(n) guards of `spec`, or "" if it has none. A
+/// guard alone takes a stored value with a control character for less than its padded prefix.
+std::string make_char_guard_program(const SqlRules& rules, const Schema& schema,
+                                    const WriteSpec& spec);
+/// Adds that program to `batch`, and as its parameters the guards' values without their padding.
+/// Requires a valid batch without a program.
+void add_char_guard_program(const SqlRules& rules, const Schema& schema, WriteBatch& batch);
 
 /// Applies normalize_sql_column to every value that `batches` can store. Returns no batch if none
 /// needs a change. Skips the columns that validate_write_batch rejects for their ID or type.

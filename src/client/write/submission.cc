@@ -1,5 +1,6 @@
 #include "client/write/submission.h"
 #include "client/write/operation_division.h"
+#include "client/write/sql_values.h"
 #include "common/check.h"
 #include "common/data/hidden_key.h"
 #include "protocol/write_fingerprint.h"
@@ -26,7 +27,12 @@ size_t get_nominal_size(std::span<const WriteBatch> batches) {
 
 /// Returns a hash of `spec` with its assignments in column order, and sets `value_indexes` to that
 /// order. A program refers to values by position, so theirs stays.
-uint64_t hash_spec(WriteSpec spec, std::vector<size_t>& value_indexes) {
+uint64_t hash_spec(const Table& table, WriteSpec spec, std::vector<size_t>& value_indexes) {
+  // The caller has not passed this program, and release 0.5.0 did not add it.
+  if (spec.program == make_char_guard_program(table.sql_rules, table.schema, spec)) {
+    spec.program.clear();
+    spec.parameter_types.clear();
+  }
   value_indexes.assign_range(std::views::iota(size_t{0}, spec.get_value_count()));
   if (spec.program.empty()) {
     std::ranges::stable_sort(value_indexes, {},
@@ -65,7 +71,7 @@ void set_fingerprints(Submission& submission, bool is_tagged) {
   for (const PendingWrite& write : submission.writes) {
     reader.reset_input(submission.get_operations(write));
     for (uint32_t position = write.first_row; reader.advance_run();) {
-      const uint64_t spec_hash = hash_spec(reader.get_spec(), value_indexes);
+      const uint64_t spec_hash = hash_spec(table, reader.get_spec(), value_indexes);
       while (reader.advance_row()) {
         encoded_row.clear();
         ByteWriter writer(encoded_row);

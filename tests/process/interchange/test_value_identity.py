@@ -98,6 +98,29 @@ def test_a_char_guard_rejects_a_value_that_sorts_before_the_padding(cluster, con
     assert connection.execute(f"SELECT value FROM {name}").fetchall() == [("a  ",)]
 
 
+@pytest.mark.parametrize("uses_transaction", [False, True])
+def test_a_char_guard_has_the_order_of_sql(cluster, connection, uses_transaction):
+    name = create_table(connection, "id int PRIMARY KEY, value char(3), note text")
+    stored_values = [None, "", "\t", "a", "a\tb", "a \t", "a b", "ab", "b\n", "é"]
+    pairs = [(old, new) for old in stored_values for new in [None, "", "a", "a b", "b", "é"]]
+    connection.cursor().executemany(
+        f"INSERT INTO {name} VALUES (%s, %s)", list(enumerate(old for old, _ in pairs))
+    )
+    client = nyala.connect(cluster.directory)
+    table = client.open_table(name)
+    rows = [{"id": index, "value": new, "note": "new"} for index, (_, new) in enumerate(pairs)]
+    if uses_transaction:
+        with client.create_transaction() as transaction:
+            transaction.upsert(table, rows, guard="value")
+    else:
+        table.upsert(rows, guard="value")
+    assert connection.execute(
+        f"SELECT id FROM {name} WHERE note = 'new' ORDER BY 1"
+    ).fetchall() == [
+        (index,) for index, (old, new) in enumerate(pairs) if None not in (old, new) and new > old
+    ]
+
+
 @pytest.mark.parametrize(
     "statement",
     [

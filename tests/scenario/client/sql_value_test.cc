@@ -1,4 +1,5 @@
 // Lookups and filters of the SQL types that are stored as text.
+#include "client/write/sql_values.h"
 #include "exec/expression_builder.h"
 #include "scenario/client/client_fixture.h"
 
@@ -72,6 +73,25 @@ TEST_F(SqlValueTest, a_char_is_found_with_any_padding) {
   expect_match_count("OS", 0);
   EXPECT_EQ(count_rows(filter_rows(kKeyColumn, kEqual, "OSL  X")), 0);
   EXPECT_EQ(count_rows(filter_rows(kKeyColumn, kGreater, "OSL")), 0);
+}
+
+TEST_F(SqlValueTest, a_char_guard_that_sets_nothing_ignores_the_padding) {
+  create_text_table("character(5)");
+  const auto delete_row = [&](const std::string& stored_text) {
+    WriteBatch insertion{{.assignments = {{kCountColumn}}}, make_rows("OSL  ", 2)};
+    insertion.rows.columns[1] = make_rows(stored_text, 1).columns[0];
+    EXPECT_TRUE(is_applied(write_batches({insertion}).outcomes.at(0)));
+    const Assignment guard{kCountColumn, UpdateAction::kKeep, /*sets_on_insert=*/false,
+                           VersionGuard::kGreaterOrEqual};
+    const WriteBatch deletion{{OperationKind::kDelete, {guard}}, make_rows("OSL", 2)};
+    std::vector<WriteBatch> batches =
+        normalize_sql_values(table_->sql_rules, table_->schema, {&deletion, 1}).value();
+    add_char_guard_program(table_->sql_rules, table_->schema, batches.at(0));
+    return write_batches(batches).outcomes.at(0);
+  };
+  EXPECT_EQ(delete_row("OS\tL "), RowOutcome::kDeleted);
+  EXPECT_EQ(delete_row("OSL  "), RowOutcome::kDeleted);
+  EXPECT_EQ(delete_row("OSL\t "), RowOutcome::kSkipped);
 }
 
 TEST_F(SqlValueTest, an_enum_value_is_found_by_its_current_label) {

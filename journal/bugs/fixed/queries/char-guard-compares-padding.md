@@ -6,7 +6,7 @@
 
 **Cause:** The tablet compares the padded bytes, and a control character sorts before a space.
 
-**Fix:** The client rejects such a value of a guard as `UNSUPPORTED`. [A stored one](../../open/differences-from-postgresql.md) is not detected.
+**Fix:** The client rejects such a value of a guard as `UNSUPPORTED`. A stored one needed [another fix](../python/char-guard-replaces-control-character.md).
 
 **Cost:** One pass over the guard's column.
 
