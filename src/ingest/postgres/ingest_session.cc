@@ -138,9 +138,9 @@ class IngestSession {
     ASSIGN_OR_RETURN(visibility_, read_visibility(source_));
     ddl_transaction_ids_.clear();
     if (visibility_.may_await_stream) {
-      ASSIGN_OR_RETURN(
-          ddl_transaction_ids_,
-          list_ddl_transactions(source_, {std::from_range, tables_ | std::views::keys}));
+      ASSIGN_OR_RETURN(ddl_transaction_ids_,
+                       list_ddl_transactions(source_, context_.options.publication_name,
+                                             {std::from_range, tables_ | std::views::keys}));
       // A commit that is invisible after that has held all its locks.
       ASSIGN_OR_RETURN(const TransactionVisibility later_visibility, read_visibility(source_));
       if (later_visibility.may_await_stream) visibility_ = later_visibility;

@@ -77,14 +77,26 @@ Result<Lsn> flush_log(PostgresConnection& connection) {
 }
 
 Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connection,
+                                                    const std::string& publication_name,
                                                     const std::set<uint32_t>& table_oids) {
+  // A change of the publication's options holds no lock, but sets xmax of the visible catalog row.
+  // The snapshot provides the epoch of that ID, which can be a subtransaction's.
   constexpr std::string_view kCondition = R"sql(
     entry.relation = ANY ('{{{}}}')
       AND entry.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
     OR entry.classid = 'pg_type'::regclass AND entry.mode <> 'AccessShareLock'
       AND EXISTS (SELECT FROM pg_enum WHERE enumtypid = entry.objid)
-    OR entry.classid = 'pg_publication'::regclass)sql";
-  return list_lock_holders(connection, fmt::format(kCondition, fmt::join(table_oids, ",")));
+    OR entry.classid = 'pg_publication'::regclass
+    OR EXISTS (
+      SELECT FROM pg_publication publication, pg_snapshot_xmax(pg_current_snapshot()) id_limit
+      WHERE CASE WHEN pubname <> {} THEN false
+        WHEN publication.oid IN (SELECT objid FROM entry WHERE classid = 'pg_publication'::regclass)
+          THEN true
+        WHEN publication.xmax <> '0' THEN 'in progress' = pg_xact_status(
+          (id_limit::text::int8 + age(id_limit::xid) - age(publication.xmax))::text::xid8)
+      END))sql";
+  return list_lock_holders(connection, fmt::format(kCondition, fmt::join(table_oids, ","),
+                                                   quote_literal(publication_name)));
 }
 
 Result<std::vector<uint32_t>> list_writers(PostgresConnection& connection,

@@ -31,8 +31,10 @@ Result<Lsn> read_log_end(PostgresConnection& connection);
 /// Requires a source that is not a standby.
 Result<Lsn> flush_log(PostgresConnection& connection);
 /// Returns the IDs of the running transactions whose locks show DDL on one of the tables, an enum
-/// type or a publication.
+/// type or a publication. While one changes `publication_name`, it returns all, because that
+/// decides what the source sends of each later commit.
 Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connection,
+                                                    const std::string& publication_name,
                                                     const std::set<uint32_t>& table_oids);
 /// Returns the IDs of the running transactions that may have changed one of the tables. One that
 /// waits for a lock has not committed, and counts only with `includes_waiters`.

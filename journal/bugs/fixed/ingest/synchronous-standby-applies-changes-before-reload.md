@@ -18,6 +18,6 @@ A first version took a lock of any type for DDL, and so also confirmed each tran
 Confirming every commit before applying it would be simpler, but the source's clients could then rely on none. Keeping the stream open does not work: the source counts only one of two standbys of equal priority.
 
 **Cost.** Those commits return before Nyala has them, which matters if the source is lost before the reload ends. A transaction with DDL or `TRUNCATE` reopens the stream, and each commit reads `pg_locks`. Other sources pay nothing.
-`ALTER PUBLICATION ... SET (publish = ...)` holds no lock, so the other changes of its own transaction can still apply before the reload.
+`ALTER PUBLICATION ... SET (publish = ...)` holds no lock, and needed [another fix](waiting-publication-change-filters-commits.md).
 
 **Test.** The first two tests of `tests/process/ingest/postgres/test_standbys.py`.

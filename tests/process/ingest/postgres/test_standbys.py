@@ -108,6 +108,46 @@ def test_synchronous_standby_applies_nothing_before_a_reload(
     replication.assert_replicated(process, "prices", "units", "other")
 
 
+@pytest.mark.parametrize(
+    "transactions",
+    [
+        ["{omit_updates}; {write_rows}; {publish_all}"],
+        ["BEGIN; SAVEPOINT s; {omit_updates}; RELEASE s; {write_rows}; {publish_all}; COMMIT"],
+        ["ALTER PUBLICATION {name} SET TABLE prices WHERE (id < 0), units, other", "{write_rows}"],
+    ],
+    ids=["option", "option_in_savepoint", "earlier_filter"],
+)
+def test_synchronous_standby_applies_nothing_that_a_waiting_publication_change_has_filtered(
+    primary, primary_replication, transactions
+):
+    replication = primary_replication
+    replication.run_on_source(PRICES)
+    replication.replace_publication("FOR TABLE prices, units, other")
+    process = replication.start_following()
+    require_synchronous_standby(primary, replication)
+    replication.run_on_source("INSERT INTO other VALUES (0)")
+    set_option = f"ALTER PUBLICATION {replication.name} SET (publish = '{{}}')"
+    parts = {
+        "name": replication.name,
+        "omit_updates": set_option.format("insert"),
+        "publish_all": set_option.format("insert, update, delete, truncate"),
+        "write_rows": "UPDATE units SET unit = 'cent'; UPDATE prices SET amount = 500;"
+        " INSERT INTO other VALUES (1)",
+    }
+    waiter_query = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    with ThreadPoolExecutor() as executor:
+        process.send_signal(signal.SIGSTOP)
+        try:
+            for count, text in enumerate(transactions, 1):
+                executor.submit(replication.run_on_source, text.format(**parts))
+                wait_until(lambda n=count: len(replication.run_on_source(waiter_query)) == n)
+        finally:
+            process.send_signal(signal.SIGCONT)
+        query = "SELECT amount FROM other LEFT JOIN prices ON true WHERE other.id = 1"
+        assert wait_until(lambda: replication.run_on_target(query)) != [(5,)]
+    replication.assert_replicated(process, "units", "other")
+
+
 def test_commit_with_a_temporary_table_waits_for_the_stream(primary, primary_replication):
     replication = primary_replication
     replication.run_on_source(PRICES)
@@ -116,6 +156,20 @@ def test_commit_with_a_temporary_table_waits_for_the_stream(primary, primary_rep
     with replication.connect_to_source() as source, replication.connect_to_target() as target:
         for row_count in range(1, 6):
             source.execute("CREATE TEMP TABLE t () ON COMMIT DROP; INSERT INTO other VALUES (1)")
+            assert target.execute("SELECT count(*) FROM other").fetchone() == (row_count,)
+
+
+def test_commit_after_a_rolled_back_publication_change_waits_for_the_stream(
+    primary, primary_replication
+):
+    replication = primary_replication
+    replication.run_on_source(PRICES)
+    replication.start_following()
+    require_synchronous_standby(primary, replication)
+    with replication.connect_to_source() as source, replication.connect_to_target() as target:
+        source.execute(f"BEGIN; ALTER PUBLICATION {replication.name} SET (publish = ''); ROLLBACK")
+        for row_count in range(1, 6):
+            source.execute("INSERT INTO other VALUES (1)")
             assert target.execute("SELECT count(*) FROM other").fetchone() == (row_count,)
 
 
