@@ -7,8 +7,6 @@
 | A block gives 40001 after other open or rolled-back transactions have written a million other keys of its tablet, or 2,000 an hour earlier | [Row marks](../fixed/transactions/rolled-back-write-shows-earlier-value.md) are bounded, and an evicted one covers all keys | Marks in the tablet's store would be exact, but need their own compaction |
 | A savepoint with a write and a query is rolled back, another session truncates the table or [uses the inserted key](../fixed/transactions/later-use-hides-lock-of-absent-key.md), and the commit gives 40001 | The truncation removes the history that [confirms the reads](../fixed/transactions/rolled-back-write-causes-no-conflict.md) | Accepting such a commit let a wrong total be stored |
 | An inserted row with a duplicate key gives the error of a user-defined function or a subquery in `RETURNING`, not 23505 | `RETURNING` is evaluated before the key is checked | After the error of a built-in expression, the keys are now read. A function's error can hold resources that only a rollback releases, and a read before each row would slow all such inserts. The statement fails either way |
-| A native guard on a `char(n)` replaces a stored value with a control character by its own prefix: `a` is greater than `a`, tab, `b` | The tablet compares the padding. A guard with such a character is [rejected](../fixed/queries/char-guard-compares-padding.md), but SQL can store one | Another comparison is a new feature of the log. Rejecting all such guards would break working programs |
-| A floating-point sum of a whole table differs in its last digits from that of its only group, in one statement | [Aggregations agree](../fixed/queries/group-sum-differs-from-filtered-sum.md) only if their plans suggest the same rows | Agreement of all would move every share of a total to the gateway. PostgreSQL's own sums differ between two plans |
 | Since fixed: after many errors in the savepoints of a large transaction, a conflict could show as a function's own error. The commit still gives 40001 | [Predictions](../fixed/transactions/conflict-shows-as-error-in-block.md) stopped after 50,000 rows | The limit is removed. Without it, 1,000 errors among 5,000 updates took 32 s instead of 2.5 s |
 
 ## Attempts that failed
@@ -21,5 +19,5 @@
 | Predictions continue (kept, despite the cost) | 31 s | 85 s | Right, but each error reads all written rows |
 | Every such error is 40001 | 4.5 s | 10 s | 1,887 of 2,000 real violations became 40001, and would in every retry |
 
-**Test.** `tests/known_bugs/test_differences_from_postgresql.py`, as expected failures (none for the sums, whose difference depends on the order of the tablets' replies), and
+**Test.** `tests/known_bugs/test_differences_from_postgresql.py`, as expected failures, and
 `test_an_error_of_a_conflict_is_40001_after_many_errors` in `tests/sql/transaction/test_rolled_back_locks.py`.

@@ -131,6 +131,10 @@ def test_an_outer_copy_has_the_rows_of_a_subquery(tables, choice):
         "SELECT FROM revenue WHERE total = (SELECT sum(price) FROM orders WHERE customer = 1)",
         "SELECT FROM revenue WHERE customer = 1"
         " AND total = (SELECT sum(price) FROM orders WHERE customer = 1)",
+        "SELECT FROM orders GROUP BY id / 10000 HAVING sum(price) = (SELECT total FROM overall)",
+        "SELECT FROM (SELECT sum(price) AS total FROM orders GROUP BY id / 10000) groups"
+        " JOIN overall USING (total)",
+        "SELECT FROM orders GROUP BY id / 10000 HAVING sum(price) IN (SELECT total FROM overall)",
         "SELECT FROM revenue r HAVING"
         " bool_and(total = (SELECT sum(price) FROM orders WHERE customer = r.customer))",
     ],

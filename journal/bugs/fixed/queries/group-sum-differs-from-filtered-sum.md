@@ -6,7 +6,7 @@
 
 **Cause:** An aggregation with groups never counted as a copy of one without.
 
-**Fix:** It does if the conditions of the latter use a column that the former's scans return, or if all its keys are constant. [A total of a whole table](../../open/differences-from-postgresql.md) stays on the servers.
+**Fix:** It does if the conditions of the latter use a column that the former's scans return, or if all its keys are constant. [A total of a whole table](../../open/total-differs-from-only-group.md) stays on the servers.
 
 **Cost:** The gateway computes both aggregations.
 

@@ -1,6 +1,7 @@
 #include "gateway/read/planner/repeated_subqueries.h"
 
 #include <algorithm>
+#include <array>
 #include <span>
 #include <utility>
 
@@ -20,6 +21,7 @@ extern "C" {
 #include <optimizer/optimizer.h>
 #include <optimizer/tlist.h>
 #include <parser/parsetree.h>
+#include <utils/fmgroids.h>
 #include <utils/typcache.h>
 }
 
@@ -256,6 +258,29 @@ bool may_select_one_group(const PlannedStmt& statement, const Agg& plain, const 
   return false;
 }
 
+bool has_float_equality(Node* node, void* context) {
+  constexpr std::array<Oid, 8> kComparisons = {F_FLOAT4EQ, F_FLOAT8EQ, F_FLOAT48EQ, F_FLOAT84EQ,
+                                               F_FLOAT4NE, F_FLOAT8NE, F_FLOAT48NE, F_FLOAT84NE};
+  if (node == nullptr) return false;
+  if (IsA(node, OpExpr) || IsA(node, DistinctExpr)) {
+    const auto& operation = *reinterpret_cast<OpExpr*>(node);
+    if (std::ranges::contains(kComparisons, operation.opfuncid) &&
+        !IsA(linitial(operation.args), Const) && !IsA(lsecond(operation.args), Const)) {
+      return true;
+    }
+  }
+  return expression_tree_walker(node, has_float_equality, context);
+}
+
+/// True if the statement tests two floating-point values other than constants for equality.
+bool may_equate_sums(const PlannedStmt& statement) {
+  bool has_equality = false;
+  visit_statement_nodes(statement, [&](Plan* node) {
+    has_equality |= has_float_equality(reinterpret_cast<Node*>(list_expressions(node)), nullptr);
+  });
+  return has_equality;
+}
+
 /// True if two aggregations of one table may compute a value from the same rows. The planner
 /// removes the unused columns of a copy, and adds conditions on its groups.
 bool may_aggregate_same_rows(const PlannedStmt& statement, Plan* left, Plan* right) {
@@ -266,7 +291,8 @@ bool may_aggregate_same_rows(const PlannedStmt& statement, Plan* left, Plan* rig
   const bool has_groups = left_node->aggstrategy != AGG_PLAIN;
   if (has_groups != (right_node->aggstrategy != AGG_PLAIN)) {
     return may_select_one_group(statement, has_groups ? *right_node : *left_node,
-                                has_groups ? *left_node : *right_node);
+                                has_groups ? *left_node : *right_node) ||
+           may_equate_sums(statement);
   }
   return has_groups || left_node->plan.lefttree->plan_rows == right_node->plan.lefttree->plan_rows;
 }
