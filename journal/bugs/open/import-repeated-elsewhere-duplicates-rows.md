@@ -16,3 +16,8 @@
 **Workaround.** Use the default, which is atomic. Or repeat the command with the same paths and a shared `XDG_STATE_HOME`.
 
 **Test.** `tests/known_bugs/test_import_repeated_elsewhere.py`.
+
+## A renamed and rewritten table
+
+Before cluster version 6, a repetition [recognizes its table](../fixed/import-export/import-misses-rewrite-before-finalization.md) by the ID or by the name. After both a rename and a rewrite it has neither, and adds the rows again.
+Taking the record of any dropped table would reject an import of the same files into an unrelated one. The same test file shows it.

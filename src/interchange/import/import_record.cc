@@ -28,8 +28,9 @@ Result<fs::path> find_record_directory() {
   return make_error(ErrorCode::kNotFound, "neither XDG_STATE_HOME nor HOME is set");
 }
 
-uint64_t hash_import(const Table& table, TableId original_id, std::span<const InputFile> files) {
-  std::string identity = fmt::format("{} {}", table.cluster_id, original_id);
+uint64_t hash_import(const Table& table, const auto& table_identity,
+                     std::span<const InputFile> files) {
+  std::string identity = fmt::format("{} {}", table.cluster_id, table_identity);
   for (const InputFile& file : files) {
     std::error_code error;
     identity += fmt::format(" {:?} {} {}", fs::canonical(file.path, error).string(),
@@ -51,21 +52,51 @@ Result<void> sync_directory(const fs::path& path) {
 }  // namespace
 
 Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& table,
-                                                                TableId original_id,
+                                                                const TableHistory& history,
                                                                 std::span<const InputFile> files) {
   ASSIGN_OR_RETURN(const fs::path directory, find_record_directory());
   std::error_code error;
   fs::create_directories(directory, error);
   if (error) return describe_failure(directory, error.value());
-  const uint64_t hash = hash_import(table, original_id, files);
+  const uint64_t hash = hash_import(table, history.original_id, files);
+  const uint64_t name_hash = hash_import(table, fmt::format("{:?}", table.name), files) | 1;
+  if (auto record = find_record_by_name(directory, name_hash, table, history)) return record;
   for (size_t index = 0;; ++index) {
     auto record = std::make_unique<ImportRecord>();
     record->path_ = directory / fmt::format("{:016x}.{}", hash, index);
     ASSIGN_OR_RETURN(const bool is_locked, record->lock_record());
     if (!is_locked) continue;
-    RETURN_IF_ERROR(record->load_or_store_key());
+    RETURN_IF_ERROR(record->load_or_store_key(history.records_rewrites ? 0 : name_hash));
     return record;
   }
+}
+
+std::unique_ptr<ImportRecord> ImportRecord::find_record_by_name(const fs::path& directory,
+                                                                uint64_t name_hash,
+                                                                const Table& table,
+                                                                const TableHistory& history) {
+  std::error_code error;
+  for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
+       entry.increment(error)) {
+    auto record = std::make_unique<ImportRecord>();
+    record->path_ = entry->path();
+    Contents& contents = record->contents_;
+    const auto has_name_hash = [&] {
+      return pread(record->descriptor_, &contents, sizeof contents, 0) == sizeof contents &&
+             contents.name_hash == name_hash && contents.written_table_id != 0;
+    };
+    record->descriptor_ = open(record->path_.c_str(), O_RDWR | O_CLOEXEC);
+    // The lock of an unrelated record would hide it from a concurrent repetition of its import.
+    if (record->descriptor_ < 0 || !has_name_hash() || !record->lock_record().value_or(false) ||
+        !has_name_hash())
+      continue;
+    // A table that still exists has only been renamed.
+    const TableId written_id{contents.written_table_id};
+    if (written_id != table.id && history.has_table(written_id)) continue;
+    record->is_repetition_ = true;
+    return record;
+  }
+  return nullptr;
 }
 
 ImportRecord::~ImportRecord() {
@@ -73,7 +104,8 @@ ImportRecord::~ImportRecord() {
 }
 
 Result<bool> ImportRecord::lock_record() {
-  descriptor_ = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
+  if (descriptor_ < 0)
+    descriptor_ = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor_ < 0) return describe_failure(path_);
   if (flock(descriptor_, LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK) return false;
@@ -84,11 +116,12 @@ Result<bool> ImportRecord::lock_record() {
   return status.st_nlink > 0;  // Its import may have succeeded since the file was opened.
 }
 
-Result<void> ImportRecord::load_or_store_key() {
+Result<void> ImportRecord::load_or_store_key(uint64_t name_hash) {
   const ssize_t read_bytes = pread(descriptor_, &contents_, sizeof contents_, 0);
   if (read_bytes < 0) return describe_failure(path_);
   is_repetition_ = read_bytes == sizeof contents_;
   if (!is_repetition_) contents_ = {generate_hidden_key()};
+  if (name_hash != 0) contents_.name_hash = name_hash;
   return store_contents();
 }
 

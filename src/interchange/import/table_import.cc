@@ -8,6 +8,7 @@
 #include "client/master_call.h"
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
+#include "common/version_gate.h"
 #include "interchange/import/duplicate_keys.h"
 #include "interchange/import/import_record.h"
 #include "interchange/import/schema_inference.h"
@@ -223,15 +224,21 @@ Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan, Imp
                     result->rejected_row->outcome);
 }
 
-/// Returns the ID that the table had before its rewrites. Requires cluster version 6 for those.
-Result<TableId> fetch_original_id(BlockingClient& client, const Table& table) {
+Result<pb::GetTableResponse> fetch_table_definition(BlockingClient& client, TableId table_id) {
   pb::GetTableRequest request;
-  request.set_table_id(table.id.value);
-  ASSIGN_OR_RETURN(
-      const pb::GetTableResponse response,
-      call_master(client, kGetTableMethod, request, client.get_options().client.default_timeout));
+  request.set_table_id(table_id.value);
+  return call_master(client, kGetTableMethod, request, client.get_options().client.default_timeout);
+}
+
+Result<TableHistory> fetch_table_history(BlockingClient& client, const Table& table) {
+  ASSIGN_OR_RETURN(const pb::GetTableResponse response, fetch_table_definition(client, table.id));
   const uint64_t original_id = response.table().original_table_id();
-  return original_id != 0 ? TableId{original_id} : table.id;
+  const VersionGate& gate = client.get_async_client().get_master_client().get_version_gate();
+  return TableHistory{.original_id = original_id != 0 ? TableId{original_id} : table.id,
+                      .records_rewrites = gate.is_feature_enabled(Feature::kTabletAdoption),
+                      .has_table = [&client](TableId id) {
+                        return fetch_table_definition(client, id).has_value();
+                      }};
 }
 
 /// Gives the converters the hidden keys of an unfinished import of the same files. Returns nullptr
@@ -240,8 +247,8 @@ Result<std::unique_ptr<ImportRecord>> record_import(BlockingClient& client, Impo
                                                     bool is_atomic,
                                                     const ProgressObserver& observer) {
   if (!has_hidden_key(plan.schema)) return nullptr;
-  ASSIGN_OR_RETURN(const TableId original_id, fetch_original_id(client, *plan.table));
-  auto record = ImportRecord::open_record(*plan.table, original_id, plan.files);
+  ASSIGN_OR_RETURN(const TableHistory history, fetch_table_history(client, *plan.table));
+  auto record = ImportRecord::open_record(*plan.table, history, plan.files);
   if (!record) {
     observer.report_notice(fmt::format("a repetition of this import will not be recognized: {}",
                                        record.error().message));
