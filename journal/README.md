@@ -157,6 +157,8 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
+- [A change scan misses the rows that the reader's own settings have hidden or shown](bugs/open/change-scan-ignores-reader-settings.md)
+- [A plain insert counts a row that a concurrent higher version then outdates](bugs/open/count-precedes-higher-version.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
@@ -183,6 +185,8 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [A resend applies again after recovered masters have missed a range and its drop](bugs/open/resend-applies-again-after-missed-range-drop.md)
 - [A table serves without a range that recovered masters have missed](bugs/open/table-serves-without-missed-range.md)
+- [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
+- [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [An error that only Nyala raises undoes a backward `setval` (open)](bugs/open/unsupported-statement-undoes-backward-setval.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)

@@ -13,6 +13,6 @@
   It reads such a file once more to find where they begin. A first version looked only in the last chunk, and rejected a longer run.
 
 **Cost.** A file whose first row has a word in a column of numbers, and no number or date, needs `--header-line 1`. An earlier export of one column with a row that equals its name needs `--repeated-header data`.
-A title directly above a table of only text is the same file as one without a title, and still names the columns.
+A title directly above a table of only text is the same file as one without a title, and [still names the columns](../../open/title-above-text-names-columns.md).
 
 **Test.** `test_a_title_of_several_cells_needs_an_option` and the next test in `tests/process/interchange/test_import_without_key.py`.

@@ -10,7 +10,7 @@
 [the second pass](removed-member-reads-new-rows.md). PostgreSQL cannot set `clock_timestamp()`, and the catalog check identifies a statement by `statement_timestamp()`. So the planner replaces both by `now()`, and inlines no function that has one.
 A call that it misses, as in a parameter's default, and `timeofday()` give 0A000.
 
-No fix exists for a setting. Its value belongs to the session that calls the scan, like an argument, and the earlier reader's value is not stored. The scan returns the exact difference under the given value.
+[No fix exists for a setting](../../open/change-scan-ignores-reader-settings.md). Its value belongs to the session that calls the scan, like an argument, and the earlier reader's value is not stored. The scan returns the exact difference under the given value.
 
 **Cost:** Every scan under such a policy reads the whole table.
 
