@@ -19,7 +19,7 @@ Only the last option was built.
 - Nyala rejects writes with a check option. Those of partitions use one key column, so `RowConstraints` evaluates them as it does a `CHECK`.
   General check options would need all columns of an updated row.
 - A view has fixed columns, and blocks `DROP COLUMN` and `ALTER TYPE`. Dropping and creating it would lose its privileges. So its
-  dependencies are removed for the statement, and its columns are replaced from the first changed one on.
+  dependencies are removed for the statement, and its columns [change in place](../bugs/fixed/partitions/stored-merge-writes-other-column-of-partition.md).
 - The first plan dropped the range whenever the view was dropped. `DROP DOMAIN ... CASCADE` of one column's type would then have deleted every row,
   and so would `pg_restore --clean` of the view alone. Only `DROP TABLE` deletes rows, and other cascades fail.
 - PostgreSQL evaluates a view's condition after those of the statement. So `DELETE FROM late WHERE id = 1 AND day = 9 AND note::int = 5` failed

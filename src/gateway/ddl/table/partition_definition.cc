@@ -2,24 +2,18 @@
 
 #include "gateway/catalog/partition_views.h"
 #include "gateway/catalog/relation_table.h"
-#include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/statement/sql_rules.h"
+#include "gateway/ddl/table/partition_columns.h"
 #include "gateway/ddl/table/range_partitions.h"
-#include "gateway/ddl/table/stored_joins.h"
 #include "gateway/postgres/sql_execution.h"
 
 extern "C" {
-#include <catalog/dependency.h>
-#include <catalog/indexing.h>
 #include <catalog/namespace.h>
-#include <catalog/pg_attrdef.h>
 #include <catalog/pg_authid_d.h>
-#include <catalog/pg_rewrite_d.h>
 #include <commands/defrem.h>
 #include <commands/tablecmds.h>
 #include <commands/view.h>
 #include <parser/parser.h>
-#include <rewrite/rewriteSupport.h>
 #include <storage/lmgr.h>
 #include <utils/acl.h>
 }
@@ -62,37 +56,23 @@ RangeVar* make_qualified_name(Oid schema_id, const char* name) {
   return makeRangeVar(get_namespace_name(schema_id), pstrdup(name), -1);
 }
 
-/// Gives each column the default DEFAULT, which the rewriter passes on to the table. It would
-/// otherwise substitute NULL, or the default of a domain. Requires PostgreSQL mode.
-void forward_defaults(Oid view_id) {
-  const Relation view = table_open(view_id, NoLock);
-  for (int index = 0; index < RelationGetNumberOfAttributes(view); ++index) {
-    const FormData_pg_attribute& column = *TupleDescAttr(RelationGetDescr(view), index);
-    if (column.atthasdef) continue;
-    SetToDefault* value = makeNode(SetToDefault);
-    value->typeId = column.atttypid;
-    value->typeMod = column.atttypmod;
-    value->collation = column.attcollation;
-    StoreAttrDefault(view, column.attnum, reinterpret_cast<Node*>(value), true);
-  }
-  table_close(view, NoLock);
-  CommandCounterIncrement();
-}
-
-/// Creates or replaces the view of the rows of `table_id` within `bounds_option`.
-Oid define_view(RangeVar* name, Oid table_id, DefElem* bounds_option, bool should_replace) {
+/// Returns the clauses that select the rows of `table_id` within `bounds_option`. Requires the
+/// settings of run_with_rule_settings.
+std::string make_from_clause(Oid table_id, DefElem* bounds_option) {
   const ColumnSchema column =
       get_partition_column(OpenRelation(table_id, AccessShareLock).get_relation());
-  const KeyRange range = parse_partition_range(bounds_option, column);
+  return fmt::format("FROM {} {}", get_relation_sql(table_id),
+                     make_range_filter(parse_partition_range(bounds_option, column), column));
+}
+
+Oid define_view(RangeVar* name, Oid table_id, DefElem* bounds_option) {
   Oid view_id = InvalidOid;
   run_with_rule_settings([&] {
-    const std::string sql = fmt::format("SELECT * FROM {} {}", get_relation_sql(table_id),
-                                        make_range_filter(range, column));
+    const std::string sql = "SELECT * " + make_from_clause(table_id, bounds_option);
     view_id = pg_call([&] {
       ViewStmt* statement = makeNode(ViewStmt);
       statement->view = name;
       statement->query = linitial_node(RawStmt, raw_parser(sql.c_str(), RAW_PARSE_DEFAULT))->stmt;
-      statement->replace = should_replace;
       statement->withCheckOption = LOCAL_CHECK_OPTION;
       const Oid id = DefineView(statement, sql.c_str(), 0, 0).objectId;
       CommandCounterIncrement();
@@ -102,71 +82,6 @@ Oid define_view(RangeVar* name, Oid table_id, DefElem* bounds_option, bool shoul
   });
   store_table_options(view_id, pg_call([&] { return lappend(NIL, bounds_option); }));
   return view_id;
-}
-
-/// Returns the number of leading columns of a partition that `commands` neither drop nor convert.
-/// Requires PostgreSQL mode.
-int count_unchanged_columns(Oid view_id, int column_count, List* commands) {
-  foreach_node(AlterTableCmd, command, commands) {
-    if (command->subtype != AT_DropColumn && command->subtype != AT_AlterColumnType) continue;
-    if (const int number = get_attnum(view_id, command->name); number > 0)
-      column_count = std::min(column_count, number - 1);
-  }
-  return column_count;
-}
-
-/// Drops the objects that use a column of a partition which `commands` drop with CASCADE. Requires
-/// PostgreSQL mode.
-void drop_column_dependents(Oid view_id, List* commands) {
-  foreach_node(AlterTableCmd, command, commands) {
-    if (command->subtype != AT_DropColumn || command->behavior != DROP_CASCADE) continue;
-    const ObjectAddress column = {RelationRelationId, view_id, get_attnum(view_id, command->name)};
-    if (column.objectSubId <= 0) continue;
-    performDeletion(&column, DROP_CASCADE, PERFORM_DELETION_SKIP_ORIGINAL);
-    CommandCounterIncrement();
-  }
-}
-
-/// Removes the columns of a view after the first `kept_count`, which CREATE OR REPLACE VIEW cannot.
-/// The caller must replace the view's query. Requires PostgreSQL mode.
-void remove_view_columns(Oid view_id, int column_count, int kept_count) {
-  const Relation classes = table_open(RelationRelationId, RowExclusiveLock);
-  const Relation attributes = table_open(AttributeRelationId, RowExclusiveLock);
-  for (auto number = static_cast<AttrNumber>(column_count); number > kept_count; --number) {
-    const auto copy_attribute = [&] {
-      return SearchSysCacheCopy2(ATTNUM, ObjectIdGetDatum(view_id), Int16GetDatum(number));
-    };
-    if (!is_catalog_worker() &&
-        !heap_attisnull(copy_attribute(), Anum_pg_attribute_attacl, nullptr)) {
-      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-              errmsg("column \"%s\" of partition \"%s\" would lose its privileges",
-                     get_attname(view_id, number, false), get_rel_name(view_id)),
-              errhint("Revoke them before this statement, and grant them again after it."));
-    }
-    const ObjectAddress column = {RelationRelationId, view_id, number};
-    performDeletion(&column, is_catalog_worker() ? DROP_CASCADE : DROP_RESTRICT, 0);
-    CatalogTupleDelete(attributes, &copy_attribute()->t_self);
-    // The relation cache requires an attribute for each number up to relnatts.
-    const HeapTuple view = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(view_id));
-    static_cast<Form_pg_class>(GETSTRUCT(view))->relnatts = static_cast<int16>(number - 1);
-    CatalogTupleUpdate(classes, &view->t_self, view);
-    CommandCounterIncrement();
-  }
-  table_close(attributes, RowExclusiveLock);
-  table_close(classes, RowExclusiveLock);
-  if (kept_count < column_count) remove_stored_join_columns(view_id, kept_count);
-}
-
-void update_partition_columns(Oid view_id, Oid table_id, List* commands) {
-  const int column_count =
-      RelationGetNumberOfAttributes(OpenRelation(view_id, NoLock).get_relation());
-  RangeVar* name = pg_call([&] {
-    drop_column_dependents(view_id, commands);
-    remove_view_columns(view_id, column_count,
-                        count_unchanged_columns(view_id, column_count, commands));
-    return make_qualified_name(get_rel_namespace(view_id), get_rel_name(view_id));
-  });
-  define_view(name, table_id, find_bounds_option(list_stored_options(view_id)), true);
 }
 
 bool is_partition_name(const RangeVar* name) {
@@ -197,21 +112,21 @@ void alter_columns(const AlterTableStmt* statement, const RunStatement& run_stat
       commands = pg_call([&] { return lappend(commands, copyObjectImpl(command)); });
   }
   const List* view_ids = commands != NIL ? lock_partitions(statement->relation) : NIL;
-  // PostgreSQL changes no column that a view depends on. define_view restores the dependencies.
-  foreach_oid(view_id, view_ids) {
-    pg_call([&] {
-      deleteDependencyRecordsFor(RewriteRelationId,
-                                 get_rewrite_oid(view_id, ViewSelectRuleName, false), false);
-      CommandCounterIncrement();
-    });
-  }
+  foreach_oid(view_id, view_ids) pg_call([&] { detach_partition_query(view_id); });
   run_statement();
   foreach_oid(view_id, view_ids) {
     const Oid table_id = pg_call([&] {
       CommandCounterIncrement();
       return find_partition_parent(view_id);
     });
-    run_as_superuser([&] { update_partition_columns(view_id, table_id, commands); });
+    run_as_superuser([&] {
+      run_with_rule_settings([&] {
+        const std::string from_clause =
+            make_from_clause(table_id, find_bounds_option(list_stored_options(view_id)));
+        pg_call(
+            [&] { update_partition_columns(view_id, table_id, commands, from_clause.c_str()); });
+      });
+    });
   }
 }
 
@@ -318,7 +233,7 @@ void create_view(ViewStmt* statement, const RunStatement& run_statement) {
                        "other option"};
   }
   const Oid table_id = lock_owned_table(linitial_node(RangeVar, tables));
-  const Oid view_id = define_view(name, table_id, bounds_option, false);
+  const Oid view_id = define_view(name, table_id, bounds_option);
   pg_call([&] { set_partition_parent(view_id, table_id); });
 }
 
