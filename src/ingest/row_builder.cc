@@ -77,6 +77,7 @@ Result<void> RowBuilder::store_value(size_t index, ValueView value) {
     if (!column.is_nullable)
       return make_error(ErrorCode::kInvalidArgument, "the value must not be NULL");
   } else if (cell.needs_canonical_text) {
+    RETURN_IF_ERROR(check_numeric_scale(*cell.sql_type, std::get<std::string_view>(value)));
     ASSIGN_OR_RETURN(cell.storage,
                      make_canonical_text(*cell.sql_type, std::get<std::string_view>(value)));
     value = std::string_view(cell.storage);

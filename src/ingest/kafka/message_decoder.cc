@@ -65,7 +65,8 @@ Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_
     return {};
   } else {
     row_.start_row(OperationKind::kDelete);
-    if (is_debezium && row_.get_schema().version_column) traits.omits_deletion_versions = true;
+    // The JSON format also has the tombstones of Debezium's ExtractNewRecordState.
+    if (row_.get_schema().version_column) traits.omits_deletion_versions = true;
   }
   if (const Result<void> decoded = decode_key(message.get_key()); !decoded)
     return add_context(decoded.error(), "the value lacks a key column, and in the message's key");

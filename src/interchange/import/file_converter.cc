@@ -66,28 +66,30 @@ std::expected<Column, ConversionError> parse_numerics(const Column& values, Numb
   return numbers;
 }
 
-/// Rejects a number that `type`, a numeric or an array of them, would round.
 std::expected<Column, ConversionError> reject_rounding(Column values, const SqlType& type) {
-  const SqlType exact_type{.name = type.name, .is_array = type.is_array};
   for (size_t row = 0; row < values.get_row_count(); ++row) {
     if (values.is_null(row)) continue;
-    // make_storable reports an invalid value.
-    const std::string text = make_canonical_text(exact_type, values.get_bytes(row)).value_or("");
-    for (const std::string_view element : absl::StrSplit(text, absl::ByAnyChar("{,}"))) {
-      const std::optional<DecimalNumber> number = scan_number(element, '.');
-      if (!number || number->digits.empty() || number->exponent >= -type.scale) continue;
-      return std::unexpected(
-          ConversionError{static_cast<int64_t>(row),
-                          {ErrorCode::kInvalidArgument,
-                           fmt::format("has more {} than numeric({},{}) holds",
-                                       type.scale < 0 ? "significant digits" : "decimal places",
-                                       type.modifier.value_or(0), type.scale)}});
-    }
+    if (const Result<void> checked = check_numeric_scale(type, values.get_bytes(row)); !checked)
+      return std::unexpected(ConversionError{static_cast<int64_t>(row), checked.error()});
   }
   return values;
 }
 
 }  // namespace
+
+Result<void> check_numeric_scale(const SqlType& type, std::string_view text) {
+  if (type.name != "numeric" || !type.modifier) return {};
+  const SqlType exact_type{.name = type.name, .is_array = type.is_array};
+  const std::string exact_text = make_canonical_text(exact_type, text).value_or("");
+  for (const std::string_view element : absl::StrSplit(exact_text, absl::ByAnyChar("{,}"))) {
+    const std::optional<DecimalNumber> number = scan_number(element, '.');
+    if (!number || number->digits.empty() || number->exponent >= -type.scale) continue;
+    return make_error(ErrorCode::kInvalidArgument, "has more {} than numeric({},{}) holds",
+                      type.scale < 0 ? "significant digits" : "decimal places", *type.modifier,
+                      type.scale);
+  }
+  return {};
+}
 
 std::array<int64_t, 2> generate_hidden_key() {
   std::random_device random;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "client/table.h"
+#include "client/write/sql_type_text.h"
 #include "interchange/arrow/arrow_writes.h"
 #include "interchange/import/input_file.h"
 
@@ -21,6 +22,10 @@ bool is_in_ranges(std::span<const KeyRange> ranges, const ValueView& value);
 /// Returns the first of `values` that none of the ascending `ranges` holds.
 std::optional<size_t> find_row_outside_ranges(std::span<const KeyRange> ranges,
                                               const Column& values);
+
+/// Rejects a number that `type` would round, if that is a numeric or an array of them. Accepts an
+/// invalid `text`, which make_canonical_text reports.
+Result<void> check_numeric_scale(const SqlType& type, std::string_view text);
 
 /// Returns the values of kHiddenKeyColumns for the first row of a new writer.
 std::array<int64_t, 2> generate_hidden_key();

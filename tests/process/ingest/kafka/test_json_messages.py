@@ -44,6 +44,34 @@ def test_highest_version_wins_and_late_upsert_does_not_restore_a_row(cluster, cr
     assert stream.list_dead_letters() == []
 
 
+def test_replayed_tombstone_and_upsert_keep_the_row(cluster, create_stream):
+    stream = create_stream(
+        cluster, "(id int PRIMARY KEY, version int NOT NULL) WITH (version_column = version)"
+    )
+    replayed_messages = [("1", None), ("1", {"version": 6})]
+    late_messages = [("2", {"version": 5}), ("2", None), ("2", {"version": 4})]
+    stream.ingest_messages([("1", {"version": 5}), *replayed_messages * 2, *late_messages])
+    assert stream.list_rows() == [(1, 6)]
+    assert stream.list_dead_letters() == []
+
+
+def test_number_that_a_numeric_would_round_is_a_dead_letter(cluster, create_stream):
+    stream = create_stream(
+        cluster, "(id int PRIMARY KEY, price numeric(50, 2), rates numeric(6, 2)[])"
+    )
+    stream.ingest_messages(
+        [
+            {"id": 1, "price": 1.005},
+            {"id": 2, "rates": [1, 1.005]},
+            {"id": 3, "price": "1.500", "rates": [1.25, None]},
+        ]
+    )
+    assert stream.run_sql("SELECT id, price::text, rates::text FROM $table") == [
+        (3, "1.50", "{1.25,NULL}")
+    ]
+    assert stream.list_dead_letters("reason ~ 'decimal places'") == [(True,), (True,)]
+
+
 def test_bad_messages_become_dead_letters(cluster, create_stream):
     stream = create_stream(cluster, "(id text PRIMARY KEY, count smallint NOT NULL, note text)")
     cases = [

@@ -1,0 +1,13 @@
+# A repeated Kafka tombstone lost a row in the JSON format
+
+**Found by** the independent check of clients and connectors.
+
+**Symptom.** With a version column, Debezium with `ExtractNewRecordState` repeated a tombstone and the key's next insert after its restart. The row stayed deleted, without a dead letter.
+
+**Cause.** The repeated tombstone deletes the newer row and keeps its version. Only in the format `debezium` did a tombstone let later writes replace one of their own version.
+
+**Fix.** It does in both formats. That transform's messages have no sign of their producer by default, so no narrower rule covers them.
+
+**Cost.** A copy of a key's last write that arrives alone after its tombstone now [restores the row](../../open/late-copy-restores-deleted-row.md). A lost row is worse, and a producer that resumes from a checkpoint repeats in order.
+
+**Test.** `test_replayed_tombstone_and_upsert_keep_the_row` in `tests/process/ingest/kafka/test_json_messages.py`.
