@@ -61,11 +61,19 @@ Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& tab
   const uint64_t hash = hash_import(table, history.original_id, files);
   const uint64_t name_hash = hash_import(table, fmt::format("{:?}", table.name), files) | 1;
   if (auto record = find_record_by_name(directory, name_hash, table, history)) return record;
+  bool has_running_writer = false;
   for (size_t index = 0;; ++index) {
     auto record = std::make_unique<ImportRecord>();
     record->path_ = directory / fmt::format("{:016x}.{}", hash, index);
     ASSIGN_OR_RETURN(const bool is_locked, record->lock_record());
-    if (!is_locked) continue;
+    if (!is_locked) {
+      Contents contents;
+      has_running_writer |=
+          pread(record->descriptor_, &contents, sizeof contents, 0) == sizeof contents &&
+          contents.written_table_id != 0;
+      continue;
+    }
+    record->has_running_writer_ = has_running_writer;
     RETURN_IF_ERROR(record->load_or_store_key(history.records_rewrites ? 0 : name_hash));
     return record;
   }

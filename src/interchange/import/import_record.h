@@ -33,6 +33,8 @@ class ImportRecord {
   ~ImportRecord();
 
   bool is_repetition() const { return is_repetition_; }
+  /// True if another process has a record of the same import, and may have stored rows.
+  bool has_running_writer() const { return has_running_writer_; }
   /// True if a rewrite may have kept some rows of the earlier run, under new hidden keys.
   bool has_unrecognizable_rows(const Table& table) const {
     return contents_.written_table_id != 0 && contents_.written_table_id != table.id.value;
@@ -74,6 +76,7 @@ class ImportRecord {
   Contents contents_;
   uint64_t previous_table_id_ = 0;
   bool is_repetition_ = false;
+  bool has_running_writer_ = false;
 };
 
 }  // namespace nyala

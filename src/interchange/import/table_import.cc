@@ -254,6 +254,15 @@ Result<std::unique_ptr<ImportRecord>> record_import(BlockingClient& client, Impo
                                        record.error().message));
     return nullptr;
   }
+  // This run would fence that one, whose rows have other hidden keys and would remain.
+  if (!is_atomic && (*record)->has_running_writer()) {
+    if (!(*record)->is_repetition()) RETURN_IF_ERROR((*record)->remove_record());
+    return make_error(
+        ErrorCode::kConflict,
+        "another import of these files into table \"{}\" is running or suspended. Let it "
+        "finish, or end it and repeat the command\nNothing was imported.",
+        plan.table_name);
+  }
   if ((*record)->has_unrecognizable_rows(*plan.table)) {
     ASSIGN_OR_RETURN(const ScanResult rows, client.collect_rows(plan.table, {.limit = 1}));
     if (std::ranges::any_of(rows.batches, [](const auto& batch) { return batch.row_count > 0; })) {

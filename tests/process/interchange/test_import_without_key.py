@@ -220,6 +220,35 @@ def test_a_killed_import_can_be_repeated(cluster, connection, tmp_path, options,
     assert connection.execute(count_query).fetchone() == (4 * row_count, row_count)
 
 
+def test_a_repetition_beside_a_suspended_run_is_rejected(
+    cluster, connection, tmp_path, state_directory
+):
+    row_count = 1_000_000
+    table, path = create_table(connection, "id int"), tmp_path / "rows.csv"
+    pd.DataFrame({"id": range(row_count)}).to_csv(path, index=False)
+    arguments = ["import", table, path, "--no-atomic"]
+    command = [BUILD_DIRECTORY / "bin" / "nyala", *arguments, "--dir", cluster.directory]
+    count_query = f"SELECT count(*) FROM {table}"
+    # Only an import that has ended leaves no record.
+    while not any(state_directory.glob("nyala/imports/*")):
+        connection.execute(f"TRUNCATE {table}")
+        with subprocess.Popen(command) as process:
+            while process.poll() is None and not connection.execute(count_query).fetchone()[0]:
+                pass
+            process.send_signal(signal.SIGSTOP)
+            try:
+                if process.returncode is None:
+                    os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+                if any(state_directory.glob("nyala/imports/*")):
+                    assert_rejected(cluster, arguments, "is running or suspended")
+            finally:
+                process.kill()
+        assert process.returncode <= 0
+    cluster.run_command(*arguments)
+    assert connection.execute(count_query).fetchone() == (row_count,)
+    assert not any(state_directory.glob("nyala/imports/*"))
+
+
 def test_a_repetition_after_a_rewrite_is_rejected(cluster, connection, tmp_path, state_directory):
     row_count = 1_000_000
     table, path = create_table(connection, "id int"), tmp_path / "rows.csv"
