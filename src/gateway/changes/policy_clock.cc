@@ -2,6 +2,9 @@
 
 #include <absl/strings/match.h>
 
+#include <algorithm>
+#include <array>
+
 #include "gateway/context/statement_context.h"
 
 extern "C" {
@@ -51,11 +54,9 @@ bool may_need_policy_clock(Oid function_id) {
 }
 
 void check_policy_clock(Oid function_id) {
-  if ((function_id != F_CLOCK_TIMESTAMP && function_id != F_STATEMENT_TIMESTAMP &&
-       function_id != F_TIMEOFDAY) ||
-      !is_in_policy()) {
-    return;
-  }
+  constexpr std::array<Oid, 5> kClockFunctions = {F_CLOCK_TIMESTAMP, F_STATEMENT_TIMESTAMP,
+                                                  F_TIMEOFDAY, F_UUIDV7_, F_UUIDV7_INTERVAL};
+  if (!std::ranges::contains(kClockFunctions, function_id) || !is_in_policy()) return;
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
           errmsg("a change scan cannot evaluate this call of %s in a policy",
                  get_func_name(function_id)),

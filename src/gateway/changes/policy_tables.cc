@@ -15,6 +15,7 @@
 
 extern "C" {
 #include <access/relation.h>
+#include <catalog/pg_constraint.h>
 #include <catalog/pg_language_d.h>
 #include <catalog/pg_proc.h>
 #include <mb/pg_wchar.h>
@@ -36,15 +37,20 @@ struct References {
   bool uses_clock = false;
 };
 
-constexpr std::array<Oid, 7> kClockFunctions = {
-    F_TIMEOFDAY,       F_NOW,           F_TRANSACTION_TIMESTAMP, F_STATEMENT_TIMESTAMP,
-    F_CLOCK_TIMESTAMP, F_AGE_TIMESTAMP, F_AGE_TIMESTAMPTZ};
+/// The last two can parse "now", and run the constraints of any domain.
+constexpr std::array<Oid, 9> kClockFunctions = {
+    F_TIMEOFDAY,          F_NOW,           F_TRANSACTION_TIMESTAMP, F_STATEMENT_TIMESTAMP,
+    F_CLOCK_TIMESTAMP,    F_AGE_TIMESTAMP, F_AGE_TIMESTAMPTZ,       F_PG_INPUT_IS_VALID,
+    F_PG_INPUT_ERROR_INFO};
 /// Keywords, and the special inputs of dates other than "now", which is also a function's name.
-constexpr std::array kClockWords = {"current_date", "current_time",   "current_timestamp",
-                                    "localtime",    "localtimestamp", "today",
-                                    "tomorrow",     "yesterday"};
+/// A text with such an input can also be cast to one of the types.
+constexpr std::array kClockWords = {
+    "current_date", "current_time", "current_timestamp", "localtime", "localtimestamp",
+    "today",        "tomorrow",     "yesterday",         "date",      "time",
+    "timetz",       "timestamp",    "timestamptz",       "daterange", "tsrange",
+    "tstzrange"};
 
-// These five require PostgreSQL mode.
+// These seven require PostgreSQL mode.
 
 bool add_function(Oid function_id, void* references) {
   List*& ids = static_cast<References*>(references)->function_ids;
@@ -52,11 +58,20 @@ bool add_function(Oid function_id, void* references) {
   return false;
 }
 
-/// As current_date, or 'now'::text::timestamptz.
+/// Also true for an array or a range of such a type.
+bool is_datetime_type(Oid type_id) {
+  type_id = getBaseType(type_id);
+  for (const Oid element_id :
+       {get_element_type(type_id), get_multirange_range(type_id), get_range_subtype(type_id)}) {
+    if (OidIsValid(element_id)) return is_datetime_type(element_id);
+  }
+  return TypeCategory(type_id) == TYPCATEGORY_DATETIME;
+}
+
+/// As current_date, or the cast of a text that may be "now".
 bool is_clock_node(Node* node) {
   if (IsA(node, SQLValueFunction)) return exprType(node) != NAMEOID;
-  return IsA(node, CoerceViaIO) && IsA(castNode(CoerceViaIO, node)->arg, Const) &&
-         TypeCategory(exprType(node)) == TYPCATEGORY_DATETIME;
+  return IsA(node, CoerceViaIO) && is_datetime_type(exprType(node));
 }
 
 bool add_references(Node* node, void* references) {
@@ -85,12 +100,43 @@ void add_policy_references(Relation relation, References& references) {
   }
 }
 
+void add_constraint_references(Oid constraint_id, References& references) {
+  const HeapTuple tuple = SearchSysCacheCopy1(CONSTROID, constraint_id);
+  if (tuple == nullptr) return;
+  bool is_null = false;
+  const Datum tree = SysCacheGetAttr(CONSTROID, tuple, Anum_pg_constraint_conbin, &is_null);
+  if (!is_null)
+    add_references(static_cast<Node*>(stringToNode(TextDatumGetCString(tree))), &references);
+}
+
 /// Searches all schemas, since a function can set its own search path.
 void add_named_functions(const char* name, References& references) {
   CatCList* functions = SearchSysCacheList1(PROCNAMEARGSNSP, CStringGetDatum(name));
   for (const CatCTup* function : std::span(functions->members, functions->n_members))
     add_function(static_cast<Form_pg_proc>(GETSTRUCT(&function->tuple))->oid, &references);
   ReleaseSysCacheList(functions);
+}
+
+/// An exception handler can turn the error of a domain's constraint into a result. The type cache
+/// is avoided, because it would run the IMMUTABLE functions of any role's constraints.
+void add_named_domains(const absl::flat_hash_set<std::string>& words, References& references) {
+  const auto domains = read_catalog_rows<FormData_pg_type>(TypeRelationId, [](HeapTuple tuple) {
+    return static_cast<Form_pg_type>(GETSTRUCT(tuple))->typtype == TYPTYPE_DOMAIN;
+  });
+  absl::flat_hash_set<Oid> domain_ids;
+  for (auto named = domains.begin(); named != domains.end(); ++named) {
+    if (!words.contains(NameStr(named->typname))) continue;
+    references.uses_clock |= named->typcategory == TYPCATEGORY_DATETIME;
+    for (auto domain = named; domain != domains.end();
+         domain = std::ranges::find(domains, domain->typbasetype, &FormData_pg_type::oid)) {
+      domain_ids.insert(domain->oid);
+    }
+  }
+  if (domain_ids.empty()) return;
+  for (const auto& constraint : read_catalog_rows<FormData_pg_constraint>(ConstraintRelationId)) {
+    if (domain_ids.contains(constraint.contypid))
+      pg_call([&] { add_constraint_references(constraint.oid, references); });
+  }
 }
 
 /// Returns true if `source` may run dynamic SQL.
@@ -118,6 +164,7 @@ bool add_source_references(std::string_view source, References& references,
     references.relation_ids =
         pg_call([&] { return list_append_unique_oid(references.relation_ids, relation.oid); });
   }
+  add_named_domains(words, references);
   for (const char* word : kClockWords) references.uses_clock |= words.contains(word);
   // An escape in a quoted name can denote any table.
   return words.contains("execute") || text.contains("u&\"") || text.contains("\"\"");

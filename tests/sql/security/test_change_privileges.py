@@ -9,6 +9,7 @@ from sql.historical_reads import create_objects, read_with_setting, take_timesta
 from sql.statements import try_statement
 
 ENABLE_POLICIES = "GRANT SELECT ON t, u TO {name}; ALTER TABLE t ENABLE ROW LEVEL SECURITY;"
+FUTURE_DOMAIN = "CREATE DOMAIN future AS int CHECK (to_timestamp(VALUE) > now())"
 
 
 def read_changes(session, since, until, columns="NULL"):
@@ -398,6 +399,19 @@ def test_a_reloaded_membership_table_reveals_no_earlier_change(gateway_pair):
             "is_future(price)",
         ),
         ("", "to_timestamp(price) > (SELECT current_timestamp)"),
+        ("", "to_timestamp(price) > left('now', id + 3)::timestamptz"),
+        ("", "to_timestamp(price) <@ left('[now,)', id + 6)::tstzrange"),
+        (FUTURE_DOMAIN, "pg_input_is_valid(price::text, '{name}.future')"),
+        (
+            f"{FUTURE_DOMAIN}; CREATE FUNCTION is_future(int) RETURNS bool LANGUAGE plpgsql AS"
+            " 'BEGIN RETURN $1::future > 0; EXCEPTION WHEN check_violation THEN RETURN false; END'",
+            "is_future(price)",
+        ),
+        (
+            "CREATE FUNCTION is_after(int, text) RETURNS bool LANGUAGE plpgsql"
+            " AS 'BEGIN RETURN to_timestamp($1) > $2::timestamptz; END'",
+            "is_after(price, 'now')",
+        ),
         (
             "CREATE FUNCTION is_future(int) RETURNS bool LANGUAGE plpgsql"
             " AS 'BEGIN RETURN to_timestamp($1) > CURRENT_TIMESTAMP; END'",
@@ -443,8 +457,9 @@ def test_a_policy_changes_no_clock_outside_the_scan(gateway_pair):
         with session.transaction():
             assert read_changes(session, 0, take_timestamp(session)) == [("upsert", 1, 11)]
             assert try_statement(session, "SELECT has_one_clock()") == [(False,)]
-        run_ddl("ALTER POLICY p ON t USING (timeofday() <> '')")
-        assert read_changes(session, 0, take_timestamp(session)) == "0A000"
+        for call in ["timeofday()", "uuidv7()", "uuidv7('1 day')"]:
+            run_ddl(f"ALTER POLICY p ON t USING ({call}::text <> '')")
+            assert read_changes(session, 0, take_timestamp(session)) == "0A000"
 
 
 def test_a_table_that_no_policy_of_the_role_reads_fails_no_scan(gateway_pair):
