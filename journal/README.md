@@ -169,6 +169,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
 - [A non-atomic import that is repeated on another machine duplicates rows](bugs/open/import-repeated-elsewhere-duplicates-rows.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
+- [A late copy of a write restores the row that a Kafka tombstone has deleted](bugs/open/late-copy-restores-deleted-row.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
@@ -184,6 +185,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [A resend applies again after recovered masters have missed a range and its drop](bugs/open/resend-applies-again-after-missed-range-drop.md)
+- [Rows outside a row filter remain after their schema was published for a while](bugs/open/suspended-row-filter-leaves-rows.md)
 - [A table serves without a range that recovered masters have missed](bugs/open/table-serves-without-missed-range.md)
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
 - [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)
