@@ -4,16 +4,24 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <span>
 
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
 
 extern "C" {
+#include <catalog/objectaddress.h>
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc_d.h>
+#include <rewrite/rowsecurity.h>
+#include <storage/proc.h>
+#include <storage/procsignal.h>
 #include <utils/acl.h>
 #include <utils/inval.h>
+#include <utils/rls.h>
 }
 
 namespace nyala {
@@ -89,6 +97,28 @@ bool has_row_security(Oid relation_id) {
   return is_enabled;
 }
 
+Oid get_checked_role(const RTEPermissionInfo& permission, Oid user_id) {
+  return OidIsValid(permission.checkAsUser) ? permission.checkAsUser : user_id;
+}
+
+/// Returns whether row security applies to the role, and then whether each policy does. The result
+/// is empty for a relation without row security.
+std::vector<bool> list_applied_policies(Oid relation_id, Oid role_id) {
+  if (!pg_call([&] { return has_row_security(relation_id); })) return {};
+  if (pg_call([&] { return check_enable_rls(relation_id, role_id, true); }) != RLS_ENABLED)
+    return {false};
+  std::vector<bool> is_applied = {true};
+  const OpenRelation relation(relation_id, NoLock);
+  foreach_ptr(RowSecurityPolicy, policy, relation.get_relation()->rd_rsdesc->policies) {
+    const std::span role_ids(reinterpret_cast<const Oid*>(ARR_DATA_PTR(policy->roles)),
+                             ARR_DIMS(policy->roles)[0]);
+    is_applied.push_back(std::ranges::any_of(role_ids, [&](Oid id) {
+      return id == ACL_ID_PUBLIC || pg_call([&] { return has_privs_of_role(role_id, id); });
+    }));
+  }
+  return is_applied;
+}
+
 bool can_use_schema(Oid schema_id, Oid role_id) {
   bool is_missing = false;
   return pg_call([&] {
@@ -122,6 +152,17 @@ CatalogVersion refresh_catalog_version() {
   return get_view().version;
 }
 
+void announce_catalog_change() {
+  // A transaction that begins later receives the invalidations.
+  pg_memory_barrier();
+  for (ProcNumber number = 0; number < MaxConnections; ++number) {
+    const volatile PGPROC* process = GetPGProcByNumber(number);
+    const pid_t process_id = process->pid;
+    if (process_id != 0 && process->vxid.lxid != InvalidLocalTransactionId)
+      SendProcSignal(process_id, PROCSIG_CATCHUP_INTERRUPT, number);
+  }
+}
+
 void remove_revoked_functions() {
   for (const auto& function : get_invalidations().revoked_functions)
     get_view().used_functions.erase(function);
@@ -135,7 +176,11 @@ CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List*
         version.invalidation_count == get_view().version.invalidation_count) {
       inaccessible_schema_ids_.push_back(schema_id);
     }
+    applied_policies_.push_back(
+        list_applied_policies(permission->relid, get_checked_role(*permission, user_id_)));
   }
+  if (version.invalidation_count != get_view().version.invalidation_count)
+    applied_policies_.clear();
   if (planned == nullptr) return;
   foreach_node(PlanInvalItem, item, planned->invalItems) {
     if (item->cacheId >= 0) objects_.emplace_back(item->cacheId, item->hashValue);
@@ -144,40 +189,70 @@ CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List*
 
 bool CatalogUse::revalidate_objects(bool checks_only_plan) {
   const CatalogVersion version = refresh_catalog_version();
-  if (version.invalidation_count != version_.invalidation_count) {
-    const auto has_changed = [&](const auto& object) {
-      return is_invalidated(version_, object.first, object.second);
-    };
-    if (std::ranges::any_of(objects_, has_changed) ||
-        (!checks_only_plan && has_changed_function(version_))) {
-      return false;
-    }
+  if (version.invalidation_count != version_.invalidation_count &&
+      (has_changed_objects() || (!checks_only_plan && has_changed_function(version_)))) {
+    return false;
   }
   if (!has_permissions()) return false;
   version_ = version;
   return true;
 }
 
+void CatalogUse::check_access() const {
+  // It does not count the invalidations of a relation's privileges.
+  const bool has_invalidations =
+      refresh_catalog_version().invalidation_count != version_.invalidation_count;
+  foreach_node(RTEPermissionInfo, permission, permissions_) {
+    const Oid relation_id = permission->relid;
+    if (!has_privileges(*permission)) {
+      pg_call([&] {
+        aclcheck_error(ACLCHECK_NO_PRIV, get_relkind_objtype(get_rel_relkind(relation_id)),
+                       get_rel_name(relation_id));
+      });
+    }
+    if (!has_invalidations) continue;
+    const Oid role_id = get_checked_role(*permission, user_id_);
+    const std::vector<bool> policies = list_applied_policies(relation_id, role_id);
+    if (policies.empty() || !policies.front()) continue;
+    if (has_changed_objects() ||
+        (applied_policies_.empty()
+             ? is_role_invalidated(version_, role_id)
+             : policies != applied_policies_[foreach_current_index(permission)])) {
+      throw_concurrent_ddl("The row security of a table has changed since the statement began.");
+    }
+  }
+}
+
+bool CatalogUse::has_changed_objects() const {
+  return std::ranges::any_of(objects_, [&](const auto& object) {
+    return is_invalidated(version_, object.first, object.second);
+  });
+}
+
 bool CatalogUse::has_permissions() const {
-  foreach_node(RTEPermissionInfo, original, permissions_) {
-    RTEPermissionInfo permission = *original;
-    const Oid schema_id = pg_call([&] { return get_rel_namespace(permission.relid); });
-    // This transaction has dropped the relation.
-    if (!OidIsValid(schema_id)) continue;
-    if (!OidIsValid(permission.checkAsUser)) permission.checkAsUser = user_id_;
-    if (!pg_call([&] { return ExecCheckOneRelPerms(&permission); })) return false;
-    const bool has_role_changed = is_role_invalidated(version_, permission.checkAsUser);
-    if (has_role_changed && pg_call([&] { return has_row_security(permission.relid); }))
-      return false;
-    // A view needs no privilege for the schemas of its tables.
-    if (!OidIsValid(original->checkAsUser) &&
-        (has_role_changed || is_object_invalidated(version_, NAMESPACEOID, schema_id)) &&
-        !std::ranges::contains(inaccessible_schema_ids_, schema_id) &&
-        !can_use_schema(schema_id, user_id_)) {
+  foreach_node(RTEPermissionInfo, permission, permissions_) {
+    if (!has_privileges(*permission) ||
+        (is_role_invalidated(version_, get_checked_role(*permission, user_id_)) &&
+         pg_call([&] { return has_row_security(permission->relid); }))) {
       return false;
     }
   }
   return true;
+}
+
+bool CatalogUse::has_privileges(const RTEPermissionInfo& permission) const {
+  const Oid schema_id = pg_call([&] { return get_rel_namespace(permission.relid); });
+  // This transaction has dropped the relation.
+  if (!OidIsValid(schema_id)) return true;
+  RTEPermissionInfo with_role = permission;
+  with_role.checkAsUser = get_checked_role(permission, user_id_);
+  if (!pg_call([&] { return ExecCheckOneRelPerms(&with_role); })) return false;
+  // A view needs no privilege for the schemas of its tables.
+  return OidIsValid(permission.checkAsUser) ||
+         !(is_role_invalidated(version_, user_id_) ||
+           is_object_invalidated(version_, NAMESPACEOID, schema_id)) ||
+         std::ranges::contains(inaccessible_schema_ids_, schema_id) ||
+         can_use_schema(schema_id, user_id_);
 }
 
 bool CatalogUse::has_same_objects(const CatalogUse& other) const {

@@ -27,6 +27,9 @@ void record_invalidation(int cache_id, uint32_t hash_value);
 CatalogVersion get_catalog_version();
 /// Brings the view up to date with the local catalog first.
 CatalogVersion refresh_catalog_version();
+/// Makes each backend in a transaction update its view before it takes its client's next message.
+/// PostgreSQL does so only with a new lock, and would run a cached plan. Raises no error.
+void announce_catalog_change();
 /// Call it when a transaction ends. Raises no error.
 void remove_revoked_functions();
 
@@ -41,13 +44,17 @@ class CatalogUse {
   /// A plan does not list the functions that it calls indirectly, or whose results it contains. So
   /// every function that the session has used counts, unless `checks_only_plan`.
   bool revalidate_objects(bool checks_only_plan = false);
+  /// Throws if the current catalog denies the role a relation, or applies other policies to it.
+  void check_access() const;
   /// True if both are equal apart from their versions.
   bool has_same_objects(const CatalogUse& other) const;
   /// Makes the object valid for as long as `context`.
   void copy_permissions(MemoryContext context);
 
  private:
+  bool has_changed_objects() const;
   bool has_permissions() const;
+  bool has_privileges(const RTEPermissionInfo& permission) const;
 
   CatalogVersion version_;
   Oid user_id_ = GetUserId();
@@ -55,6 +62,8 @@ class CatalogUse {
   /// The schemas of the relations for which the role had no USAGE privilege at `version_`. It needs
   /// none for the relations of a view or of a function with a parsed body.
   std::vector<Oid> inaccessible_schema_ids_;
+  /// list_applied_policies of each of `permissions_`. It is empty unless known for `version_`.
+  std::vector<std::vector<bool>> applied_policies_;
   /// The cache ID and hash value of each function and type.
   std::vector<std::pair<int, uint32_t>> objects_;
 };

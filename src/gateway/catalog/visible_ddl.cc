@@ -16,6 +16,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/postgres/after_commit.h"
 #include "gateway/shared_state.h"
+#include "gateway/transaction/snapshot.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {
@@ -37,7 +38,8 @@ struct TransactionCatalogUses {
   std::vector<CatalogUse> write_uses;
   /// From the planning of a statement until its start.
   std::optional<CatalogVersion> planning_version;
-  Timestamp own_commit_time;
+  /// Set if the transaction has committed DDL. It is 0 if that has no rows.
+  std::optional<Timestamp> own_commit_time;
   bool is_plan_stale = false;
 };
 
@@ -103,7 +105,8 @@ void record_write(CatalogUse use) {
   get_uses().write_uses.push_back(std::move(use));
 }
 
-void add_applied_commit(uint64_t commit_time) {
+void publish_catalog_commit(uint64_t commit_time) {
+  announce_catalog_change();
   get_registration().applied_commits.add_commit({commit_time});
 }
 
@@ -134,8 +137,10 @@ void record_catalog_use(const ExecutorStartCall& call, NextStep<ExecutorStartCal
   });
   run_next(call);
   cpp_call([&] {
-    get_query_context(query->estate).catalog_use =
-        std::make_shared<CatalogUse>(version, planned, planned->permInfos);
+    const auto use = std::make_shared<CatalogUse>(version, planned, planned->permInfos);
+    get_query_context(query->estate).catalog_use = use;
+    // A cursor or a transaction takes its snapshot here, after the check of its privileges.
+    if (find_statement_timestamp(query->estate)) use->check_access();
   });
 }
 
@@ -232,8 +237,8 @@ bool is_write_running() {
 void record_own_catalog_commit(Timestamp commit_time) { get_uses().own_commit_time = commit_time; }
 
 void publish_own_catalog_commit() {
-  const Timestamp commit_time = get_uses().own_commit_time;
-  if (commit_time) call_after_commit<add_applied_commit>(commit_time.value);
+  if (const std::optional<Timestamp> commit_time = get_uses().own_commit_time)
+    call_after_commit<publish_catalog_commit>(commit_time->value);
 }
 
 }  // namespace nyala

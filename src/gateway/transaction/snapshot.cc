@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "gateway/backend_client.h"
+#include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/history/change_log.h"
 #include "gateway/catalog/history/historical_reads.h"
 #include "gateway/catalog/relation_table.h"
@@ -231,14 +232,26 @@ void lease_tables(SharedSnapshot& shared, std::vector<TableHandle> tables) {
       get_backend_client().schedule_lease(std::move(tables), shared.snapshot->timestamp));
 }
 
+/// Call it when `shared` has become the latest snapshot. PostgreSQL takes one before it checks a
+/// statement's privileges, so that no role reads a row from after the loss of its access.
+void check_snapshot_access(const SharedSnapshot& shared) {
+  for (const StatementContext& context : list_statement_contexts()) {
+    const QuerySnapshot* statement = find_statement(context.running_query);
+    if (statement != nullptr && statement->shared.get() == &shared)
+      find_query_context(context.running_query)->catalog_use->check_access();
+  }
+}
+
 void take_statement_snapshot(QuerySnapshot& statement) {
   if (statement.is_leased) return;
   SharedSnapshot& shared = *statement.shared;
+  const bool is_new = !shared.snapshot;
   if (!shared.snapshot && statement.needs_all_tables) {
     confirm_available_tables(shared, statement.tables);
     if (statement.shared == get_snapshots().current) lease_locked_tables();
   }
   if (!shared.snapshot) confirm_snapshot(shared, statement.tables, statement.covers_updated_rows);
+  if (is_new) check_snapshot_access(shared);
   lease_tables(shared, statement.tables);
   statement.is_leased = true;
   set_last_timestamp(shared.snapshot->timestamp);
@@ -551,6 +564,7 @@ void adopt_scan_timestamp(EState* statement, Timestamp timestamp) {
   if (!timestamp) return take_statement_snapshot(state);
   state.shared->snapshot = Snapshot{timestamp};
   state.shared->is_adopted = true;
+  check_snapshot_access(*state.shared);
   get_session_context().last_snapshot_timestamp = timestamp;
   if (can_repeat_scan(statement->es_plannedstmt)) take_statement_snapshot(state);
 }

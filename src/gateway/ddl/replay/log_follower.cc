@@ -4,6 +4,7 @@
 
 #include "client/restored_log.h"
 #include "gateway/backend_client.h"
+#include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/history/change_log.h"
 #include "gateway/connection_limit.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -96,6 +97,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     if (changes_definitions(entry)) {
       last_outcome_ = replay_entry(entry, [this] { report_progress(); });
       if (last_outcome_ != ReplayOutcome::kApplied) break;
+      announce_catalog_change();
       get_registration().record_definitions(entry.position());
       progress.has_changed_definitions = true;
       progress.has_restored_entries |= !entry.restored_entries().empty();

@@ -1,0 +1,93 @@
+"""No statement returns a row that was inserted after DDL has taken the role's access away."""
+
+import pytest
+from cluster_control import wait_until
+from sql.statements import execute_statements, try_statement
+from sql.write_comparison import fetch_value
+
+FUNCTION_SQL = """CREATE OR REPLACE FUNCTION is_visible(id int) RETURNS boolean STABLE
+    LANGUAGE sql RETURN {}"""
+POLICY_SQL = "ALTER TABLE tariffs ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON tariffs "
+# The setup, and the restriction. {0} is the role and the schema.
+CASES = {
+    "privilege": ("", "REVOKE SELECT ON tariffs FROM {0}"),
+    "schema": ("", "REVOKE USAGE ON SCHEMA {0} FROM {0}"),
+    "function": (
+        f"{FUNCTION_SQL.format('true')}; {POLICY_SQL} USING (is_visible(id))",
+        FUNCTION_SQL.format("id = 0"),
+    ),
+    "membership": (
+        f"GRANT pg_checkpoint TO {{0}}; {POLICY_SQL} TO pg_checkpoint USING (true)",
+        "REVOKE pg_checkpoint FROM {0}",
+    ),
+    "bypass": (
+        f"ALTER ROLE {{0}} BYPASSRLS; {POLICY_SQL} USING (id = 0)",
+        "ALTER ROLE {0} NOBYPASSRLS",
+    ),
+}
+
+
+def create_tariffs(gateway_pair, setup):
+    sql = (
+        f"""CREATE TABLE tariffs (id int PRIMARY KEY); GRANT SELECT ON tariffs TO {{0}}; {setup}"""
+    )
+    execute_statements(
+        gateway_pair.owner, sql.format(gateway_pair.name), "INSERT INTO tariffs VALUES (0)"
+    )
+
+
+def change_and_insert(gateway_pair, change):
+    execute_statements(
+        gateway_pair.owner, change.format(gateway_pair.name), "INSERT INTO tariffs VALUES (1)"
+    )
+
+
+def run_delayed_query(gateway_pair, change, scans):
+    """Returns the result of a query that waits before its first scan until `change` is in force."""
+    holder, reader = gateway_pair.open_session(0), gateway_pair.open_role_session(0)
+    key = fetch_value(reader, "SELECT pg_backend_pid()")
+    holder.execute(f"SELECT pg_advisory_lock({key})")
+    query = f"SELECT -1 FROM pg_advisory_lock({key}) UNION ALL {scans}"
+    result = gateway_pair.start_statement(reader, query)
+    wait_until(lambda: fetch_value(holder, f"SELECT pg_blocking_pids({key})"))
+    change_and_insert(gateway_pair, change)
+    holder.execute(f"SELECT pg_advisory_unlock({key})")
+    return result.result()
+
+
+@pytest.mark.parametrize("gateway_index", [0, 1])
+@pytest.mark.parametrize(
+    ("case", "expected"),
+    [("schema", "42P01"), ("function", [(0,)]), ("membership", []), ("bypass", [(0,)])],
+)
+def test_prepared_statement_in_a_block(gateway_pair, gateway_index, case, expected):
+    setup, restriction = CASES[case]
+    create_tariffs(gateway_pair, setup)
+    reader = gateway_pair.open_role_session(gateway_index)
+    reader.execute("BEGIN; PREPARE read_tariffs AS SELECT id FROM tariffs")
+    assert reader.execute("EXECUTE read_tariffs", prepare=False).fetchall() == [(0,)]
+    change_and_insert(gateway_pair, restriction)
+    assert try_statement(reader, "EXECUTE read_tariffs") == expected
+
+
+@pytest.mark.parametrize("scans", ["TABLE tariffs", "TABLE tariffs UNION ALL TABLE tariffs"])
+@pytest.mark.parametrize("case", CASES)
+def test_statement_with_a_late_snapshot(gateway_pair, case, scans):
+    setup, restriction = CASES[case]
+    create_tariffs(gateway_pair, setup)
+    expected = "40001" if setup else "42501"
+    assert run_delayed_query(gateway_pair, restriction, scans) == expected
+
+
+def test_unrelated_membership_fails_no_statement(gateway_pair):
+    create_tariffs(gateway_pair, CASES["membership"][0])
+    rows = run_delayed_query(gateway_pair, "GRANT pg_monitor TO {0}", "TABLE tariffs")
+    assert sorted(rows) == [(-1,), (0,), (1,)]
+
+
+def test_open_cursor_outlives_a_revocation(gateway_pair):
+    create_tariffs(gateway_pair, "")
+    reader = gateway_pair.open_role_session(1)
+    reader.execute("BEGIN; DECLARE rows CURSOR FOR TABLE tariffs")
+    change_and_insert(gateway_pair, CASES["privilege"][1])
+    assert try_statement(reader, "FETCH ALL rows") == [(0,)]
