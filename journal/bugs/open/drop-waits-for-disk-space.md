@@ -11,6 +11,11 @@ stalled rows. A stalled tablet reports only the decisions that it has applied.
 **Possible fix, not built.** The stalled tablet could answer from its committed entries, as it does behind a dry run. There the prepare is known to be held.
 Here the prepare may be unapplied too, and whether it conflicts depends on the entries before it.
 
-**Test.** An expected failure in `tests/known_bugs/test_drop_waits_for_disk_space.py`. It is not strict, and the bug showed in none of its last five runs.
-Nor did it in 12 simulated schedules, with 200 small commits of the same or other keys around the moment when the disk filled. Small commits now pass
-a large one that is executing, which may have removed the cause. That was not shown.
+**Test.** `StalledDropTest` in `tests/scenario/client/stalled_drop_test.cc` has a strict expected failure, and a control. Two conditions are needed:
+
+| Condition | Without it |
+|---|---|
+| The small transaction writes a key within the large commit's interval | It passes the large commit, and the tablet is deleted |
+| Its client stops responding | The tablet is deleted |
+
+The earlier test on real processes met neither, and so passed in its last six runs. Twelve earlier simulated schedules had passed too.
