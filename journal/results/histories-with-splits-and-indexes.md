@@ -31,6 +31,10 @@ Loop disks discard unsynced writes at a reboot. Packet loss and slewed wall cloc
 
 In seed 60623, a client's reads stalled for up to 32 s when a server was wiped 10 s after a reboot of all servers. The cause was not found. In the simulator, that schedule without a split delayed no request by over 90 ms, whichever of 7 servers was wiped.
 
+`WipeAfterRebootTest` adds splits from 3 to 12 tablets, and 16 clients whose routes precede them. They read from leaders and followers, at the latest snapshot and at one before the splits.
+It ran with 28 seeds and 10 times of the splits: before, during and after the power loss, and up to 600 ms before the wipe. No read failed or was wrong, and the slowest after the wipe took 1.4 s.
+An earlier form without the old snapshot had at most 0.5 s in 210 schedules. So the stall is not reproduced and remains unexplained. The scenario has no gateway, shared client or other fault. The suite runs 14 of the schedules.
+
 The control, `nyala trust-disk` on a restored image, at first lost nothing. With 8 s more before the last server returned, the checker reported the lost writes.
 
 | Further check | Commit | Result |
