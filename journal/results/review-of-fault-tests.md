@@ -72,7 +72,7 @@ Thirteen were allowed to pass.
 | The largest rows | Strict. It repeats its writes up to ten times |
 | Prepared work, and the starved server | Strict scenarios in virtual time. The first had only two servers, so the loss of the timestamp tablet's majority alone could make it fail |
 | Packet loss in a large commit | Fixed |
-| [A drop on a full disk](../bugs/open/drop-waits-for-disk-space.md) | Not strict. No schedule was found that shows it |
+| [A drop on a full disk](../bugs/open/drop-waits-for-disk-space.md) | Strict, as a scenario in virtual time. The former test no longer showed the bug |
 
 ## Since 0.5.0
 
@@ -91,6 +91,31 @@ Every deleted or modified line of a test up to 9c370e3a was read.
 | `SplitSurvivorTest` waits 2 s instead of 200 ms for its split | Acceptable: it is a precondition, and no assertion changed |
 | The expected failure of the DDL log measures a backup's size instead of its failure | Right, since such a backup now succeeds |
 | The others | They add cases, rename a table or order rows |
+
+## From 9c370e3a to 6edab513
+
+Every deleted or modified line of a test was read. Of the deleted expected failures, most were only matched with a normal test of the same case.
+
+| Change | Verdict | Action |
+|---|---|---|
+| 75625909 expects 40001 from a drop after a write, where `test_swap_excludes_writers_from_its_first_rename` expected a commit | The old test was right for the old rule. The new rule is documented, and its cost recorded. Both parameters then expected an error, so an unconditional one passed | Each case also runs without the write, and commits. Renames without the drop commit after the write |
+| 75625909 gave `hold_truncation` a row, and compared only the written one | The old test was right. The empty table was lost, and a truncation without effect passed | Both tables are covered, and all rows compared. That passes |
+| 9084bf63 replaced the restarted producer of `are_given_up_only_by_a_recovery` by a running one, and a1931035 added a restarted one | The old check was right, and 9084bf63 lost it. a1931035 only adds lines. Its producer has no records, like the former one, and sends one sequence instead of all | None |
+| c981bfad accepts 40003 beside a stopped backend | The old test was wrong: it also required the replay, an [open limit](../bugs/open/limits-of-table-locks.md) with its own test. But nothing checked that the drop was logged | The table must be gone |
+| 279652b1 changed the timing of `test_delayed_commands.py` | Right, but it found its bug in 2 of 5 runs, and ignored failed writes | The proxy forces the order: 5 of 5 |
+| fdb5e404 rewrote the expected failures of table locks | Stricter, but four could pass under load, which fails the suite | Locks or a wait force three. The fourth is repeated after an eviction. Three tests also repeat up to five times, since no test can prevent the lapse of a reservation |
+| fbb2a904 changed the truncation on a full disk, and removed the acceptance of `UNKNOWN` | Stricter. The old case remains | None |
+| 52c0f3eb repeats a poll once after `NOT_FOUND` | Right: a swap may come between the opening and the scan | None |
+| 56886455 changed `UnstartedRangeTest` | Its first parameter is the old test | None |
+| 6c9504df changed the test of enum labels without the masters | The old case and assertion remain | None |
+| 1e3a721f expects no dropped role in an old DDL log | Right: the old result was the bug | None |
+| 42a340bf made expected failures strict | Right. It lengthened timeouts that could only hide a bug | None |
+| 42a340bf and a00b6c62 moved the starved server to a scenario, and bound its maximum instead of its p99 | Right: the former test bounded each write | None |
+| ca9a3325, 5ae88bb0, c4694a89 and a00b6c62 changed the simulator's checks | No exemption is wider than at 9c370e3a, with one exception: a timeout is accepted once the final phases have stopped servers, which is right | None |
+| 13ae6d9e, 47204725, 56886455, 58edad2a, 6826927e, c2e66cae, c4694a89, fa2ea4d4 and fbb2a904 deleted expected failures | Each has a normal test. The resend after given-up records now has only a scenario, and no test on real processes | None |
+| The others | They add cases or parameters | None |
+
+Still weak: `test_write_that_stops_waiting_has_no_effect` passes if the write does not wait at all. `test_backup_completes_beside_frequent_truncations` is an expected failure that may pass.
 
 ## Untraced seeds
 
