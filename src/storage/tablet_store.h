@@ -230,7 +230,11 @@ class OperationEvaluator {
   /// error.
   virtual Result<bool> evaluate_operations(std::string_view operations, bool may_block,
                                            std::vector<RowOutcome>& outcomes) = 0;
-  /// Returns the failed expression or check that caused an outcome of the last evaluate_operations.
+  /// As evaluate_operations, but a row with an expression can end the store's slice. It appends an
+  /// outcome for exactly the rows that it has evaluated, and evaluates at least one.
+  virtual Result<bool> evaluate_slice(std::string_view operations, bool may_block,
+                                      std::vector<RowOutcome>& outcomes) = 0;
+  /// Returns the failed expression or check that caused an outcome of the last evaluation.
   virtual std::optional<Error> find_error(size_t outcome_index) const = 0;
 };
 

@@ -124,6 +124,7 @@ class TestMachine {
     start_process();
   }
 
+  void run_for(Duration duration) { simulation_->run_for(duration); }
   FileSystem& get_file_system() { return environment->get_file_system(); }
   double get_counter_value(const std::string& name) {
     return get_counter(environment->get_metrics(), "nyala_storage_" + name + "_total", "").Value();

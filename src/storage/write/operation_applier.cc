@@ -63,6 +63,8 @@ class EntryApplier {
       if (is_sliced_ && state_.slice.has_ended()) return false;
       if (row->plan->program != nullptr && mode == LoadMode::kMayBlock) {
         lock_yielder_.yield_lock_if_due(lock_);
+        // The duration of an expression has no limit.
+        state_.observe_slice_time();
       }
       const bool had_location = static_cast<bool>(row->location);
       ASSIGN_OR_RETURN(const RowOutcome outcome, mutator_.apply_operation(*row));

@@ -49,7 +49,13 @@ class Evaluator final : public OperationEvaluator {
   }
   void declare_operations(std::string_view operations) override;
   Result<bool> evaluate_operations(std::string_view operations, bool may_block,
-                                   std::vector<RowOutcome>& outcomes) override;
+                                   std::vector<RowOutcome>& outcomes) override {
+    return evaluate_rows(operations, may_block, /*is_sliced=*/false, outcomes);
+  }
+  Result<bool> evaluate_slice(std::string_view operations, bool may_block,
+                              std::vector<RowOutcome>& outcomes) override {
+    return evaluate_rows(operations, may_block, /*is_sliced=*/true, outcomes);
+  }
   EvaluatorPass finish_pass() override;
   bool is_key_evaluated(std::string_view key) const override {
     return evaluated_range_.has_hash(hash_bytes(key));
@@ -60,7 +66,9 @@ class Evaluator final : public OperationEvaluator {
   }
 
  private:
-  Result<void> evaluate_batches(OperationBatch& batch, LoadMode mode,
+  Result<bool> evaluate_rows(std::string_view operations, bool may_block, bool is_sliced,
+                             std::vector<RowOutcome>& outcomes);
+  Result<void> evaluate_batches(OperationBatch& batch, LoadMode mode, bool is_sliced,
                                 std::vector<RowOutcome>& outcomes);
   Result<RowOutcome> evaluate_row(StoreLock& lock, const RowOperation& operation,
                                   RowDecision& decision, LoadMode mode)
@@ -184,8 +192,8 @@ EvaluatorPass Evaluator::finish_pass() {
   return EvaluatorPass::kEvaluation;
 }
 
-Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool may_block,
-                                            std::vector<RowOutcome>& outcomes) {
+Result<bool> Evaluator::evaluate_rows(std::string_view operations, bool may_block, bool is_sliced,
+                                      std::vector<RowOutcome>& outcomes) {
   const auto mode = may_block ? LoadMode::kMayBlock : LoadMode::kCachedOnly;
   StoreState& state = *state_;
   if (!lock_writer(state, mode)) return false;
@@ -197,7 +205,7 @@ Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool ma
   batch.reset_input(operations);
   errors_.clear();
   const size_t initial_size = outcomes.size();
-  if (Result<void> evaluated = evaluate_batches(batch, mode, outcomes); !evaluated) {
+  if (Result<void> evaluated = evaluate_batches(batch, mode, is_sliced, outcomes); !evaluated) {
     outcomes.resize(initial_size);
     if (!may_block && evaluated.error().code == ErrorCode::kUnavailable) return false;
     return std::unexpected(std::move(evaluated).error());
@@ -206,7 +214,7 @@ Result<bool> Evaluator::evaluate_operations(std::string_view operations, bool ma
   return true;
 }
 
-Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
+Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode, bool is_sliced,
                                          std::vector<RowOutcome>& outcomes) {
   LockYielder lock_yielder(state_->context.environment.get_loop());
   while (batch.read_batch(*state_->get_writer_layout())) {
@@ -236,7 +244,13 @@ Result<void> Evaluator::evaluate_batches(OperationBatch& batch, LoadMode mode,
         record_change(operation, outcome, batch);
         defer_excess_keys();
       }
-      if (program != nullptr) program->release_results();
+      if (program == nullptr) continue;
+      program->release_results();
+      // The duration of an expression has no limit.
+      if (is_sliced && mode == LoadMode::kMayBlock) {
+        state_->observe_slice_time();
+        if (state_->slice.has_ended()) return {};
+      }
     }
   }
   if (!batch.has_failed()) return {};

@@ -1,7 +1,8 @@
-// Tests the memory of a dry run. store_model_test.cc compares its outcomes with a model.
+// Tests a dry run's memory and slices. store_model_test.cc compares its outcomes with a model.
 #include <gtest/gtest.h>
 #include <malloc.h>
 
+#include "common/data/row_program.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_machine.h"
 
@@ -12,8 +13,10 @@ constexpr Type kText{TypeKind::kText};
 constexpr size_t kRowCount = 200;
 
 /// Without `text_bytes`, the operations have no assignment.
-std::string encode_rows(OperationKind kind, std::optional<size_t> text_bytes) {
-  WriteBatch batch{{kind}, {kRowCount, {Column({TypeKind::kInt64})}}};
+std::string encode_rows(OperationKind kind, std::optional<size_t> text_bytes,
+                        std::string program = {}) {
+  WriteBatch batch{{.kind = kind, .program = std::move(program)},
+                   {kRowCount, {Column({TypeKind::kInt64})}}};
   if (text_bytes) {
     batch.spec.assignments.push_back({{2}});
     batch.rows.columns.emplace_back(kText);
@@ -53,6 +56,34 @@ TEST(OperationEvaluator, keeps_no_cells_of_a_key_after_its_last_operation) {
     }
     EXPECT_LT(get_heap_bytes(), initial_bytes + kRowCount * kTextBytes / 10);
   }
+}
+
+TEST(OperationEvaluator, an_expired_slice_ends_after_one_row_with_an_expression) {
+  TestMachine machine(1, {});
+  const Schema schema{.columns = {{{1}, "id", {TypeKind::kInt64}, false}, {{2}, "body", kText}},
+                      .key_columns = {{1}}};
+  const auto store = TabletStore::create_store(*machine.context, "/data/tablet", schema);
+  std::vector<RowOutcome> outcomes;
+  check_ok(store->apply_operations({1}, encode_rows(OperationKind::kInsert, 1), outcomes));
+  const std::string updates =
+      encode_rows(OperationKind::kUpdate, std::nullopt,
+                  encode_row_program({.assignments = {{{2}, make_stored_reference({2}, kText)}}}));
+  const auto count_outcomes_in_expired_slice = [&](auto process_rows) {
+    store->start_slice();
+    store->observe_slice_time();
+    machine.run_for(std::chrono::seconds(1));
+    outcomes.clear();
+    check_ok(process_rows());
+    return outcomes.size();
+  };
+  EXPECT_EQ(kRowCount, count_outcomes_in_expired_slice([&] {
+              return store->create_evaluator({2})->evaluate_operations(updates, true, outcomes);
+            }));
+  EXPECT_EQ(1, count_outcomes_in_expired_slice([&] {
+              return store->create_evaluator({2})->evaluate_slice(updates, true, outcomes);
+            }));
+  EXPECT_EQ(1, count_outcomes_in_expired_slice(
+                   [&] { return store->apply_slice({2}, updates, 0, true, outcomes); }));
 }
 
 }  // namespace

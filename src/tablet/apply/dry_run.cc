@@ -134,7 +134,7 @@ Result<bool> DryRun::evaluate_chunk(const ExecutionContext& context, const Trans
   while (next_row_ < chunk_->get_row_count()) {
     if (context.has_task_ended()) return false;
     outcomes.clear();
-    ASSIGN_OR_RETURN(const bool is_done, evaluator_->evaluate_operations(
+    ASSIGN_OR_RETURN(const bool is_done, evaluator_->evaluate_slice(
                                              chunk_->encode_rows(next_row_),
                                              context.mode != ApplyMode::kMustNotBlock, outcomes));
     if (!is_done) return false;
