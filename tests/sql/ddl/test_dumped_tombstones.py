@@ -3,6 +3,7 @@
 import subprocess
 import uuid
 
+import nyala
 import pytest
 from psycopg.conninfo import make_conninfo
 from sql.client_programs import run_program
@@ -131,3 +132,22 @@ def test_malformed_tombstones_are_rejected(session, schema_name, schema_dsn, lin
     command = ["psql", "-X", "-vVERBOSITY=sqlstate", dsn]
     assert "22P04" in subprocess.run(command, input=script, capture_output=True, text=True).stderr
     assert fetch_value(session, "SELECT count(*) FROM plain") == 0
+
+
+def test_tombstones_need_not_satisfy_their_domains(cluster, session, schema_name, tmp_path):
+    session.execute("""
+        CREATE DOMAIN positive AS bigint CHECK (VALUE > 0);
+        CREATE DOMAIN code AS char(3);
+        CREATE DOMAIN truck_code AS code CHECK (VALUE <> 'x');
+        CREATE TABLE trucks (id positive, code truck_code, version positive NOT NULL,
+            PRIMARY KEY (id, code)) WITH (version_column = version)""")
+    session.execute("INSERT INTO trucks VALUES (1, 'a', 1)")
+    table = nyala.connect(cluster.directory).open_table(f"{schema_name}.trucks")
+    table.delete({"id": [0, 2, 3], "code": ["a", "x", "a"], "version": [2, 2, 0]})
+    dsn, path = cluster.get_dsn(), tmp_path / "dump"
+    run_program("pg_dump", "-Fc", "-n", schema_name, "-f", path, dsn)
+    run_program("pg_restore", "--clean", "-d", dsn, path)
+    session.execute("""ALTER DOMAIN positive DROP CONSTRAINT positive_check;
+        ALTER DOMAIN truck_code DROP CONSTRAINT truck_code_check""")
+    session.execute("INSERT INTO trucks VALUES (0, 'a', 1), (2, 'x', 1), (3, 'a', -1)")
+    assert fetch_rows(session, "TABLE trucks") == [(1, "a  ", 1)]

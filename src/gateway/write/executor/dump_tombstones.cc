@@ -117,6 +117,16 @@ const Constraint* find_added_key(const Node* statement) {
   ereport(ERROR, errcode(ERRCODE_BAD_COPY_FILE_FORMAT), errmsg("%s", message));
 }
 
+/// Omits the constraints of a domain, which the key and version of a tombstone need not satisfy.
+Datum parse_base_value(const FormData_pg_attribute& attribute, char* text) {
+  int32 modifier = attribute.atttypmod;
+  Oid function_id = InvalidOid;
+  Oid io_parameter = InvalidOid;
+  getTypeInputInfo(getBaseTypeAndTypmod(attribute.atttypid, &modifier), &function_id,
+                   &io_parameter);
+  return OidInputFunctionCall(function_id, text, io_parameter, modifier);
+}
+
 // The remaining functions of this namespace require C++ mode.
 
 /// Returns a scan of the tombstones at the transaction's snapshot, or nullptr if there is no table.
@@ -259,13 +269,13 @@ bool DumpDataReader::read_row(CopyFromState state, ExprContext* context, TupleTa
     foreach_int(attribute, state->attnumlist) {
       const int index = attribute - 1;
       char* text = fields[foreach_current_index(attribute)];
-      // A domain may reject NULL.
       if (text == nullptr && !is_row) continue;
       state->cur_attname = NameStr(TupleDescAttr(descriptor_, index)->attname);
       state->cur_attval = text;
       row->tts_values[index] =
-          InputFunctionCall(&state->in_functions[index], text, state->typioparams[index],
-                            TupleDescAttr(descriptor_, index)->atttypmod);
+          is_row ? InputFunctionCall(&state->in_functions[index], text, state->typioparams[index],
+                                     TupleDescAttr(descriptor_, index)->atttypmod)
+                 : parse_base_value(*TupleDescAttr(descriptor_, index), text);
       row->tts_isnull[index] = text == nullptr;
       state->cur_attname = state->cur_attval = nullptr;
     }
