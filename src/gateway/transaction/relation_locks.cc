@@ -116,6 +116,27 @@ Oid resolve_committed_name(Oid relation_id) {
   return named_id;
 }
 
+/// True if a permanent table or view of any schema has the committed name of the relation in this
+/// transaction.
+bool is_committed_name_in_any_schema(Oid relation_id) {
+  NameData name{};
+  scan_rows(CatalogState::kCommitted, RelationRelationId, ClassOidIndexId, Anum_pg_class_oid,
+            relation_id,
+            [&](HeapTuple tuple) { name = static_cast<Form_pg_class>(GETSTRUCT(tuple))->relname; });
+  ScanKeyData key;
+  pg_call([&] {
+    ScanKeyInit(&key, Anum_pg_class_relname, BTEqualStrategyNumber, F_NAMEEQ, NameGetDatum(&name));
+  });
+  bool is_found = false;
+  const auto visit_row = [&](HeapTuple tuple) {
+    const auto* row = static_cast<Form_pg_class>(GETSTRUCT(tuple));
+    is_found |= (row->relkind == RELKIND_RELATION || row->relkind == RELKIND_VIEW) &&
+                row->relpersistence != RELPERSISTENCE_TEMP;
+  };
+  scan_catalog(RelationRelationId, visit_row, /*snapshot=*/nullptr, ClassNameNspIndexId, &key);
+  return is_found;
+}
+
 /// Returns the relation that receives the writes to `relation_id`, which may be that one, or
 /// InvalidOid.
 Oid follow_views(Oid relation_id, CatalogState state) {
@@ -167,6 +188,12 @@ bool has_redirected_name(Oid relation_id, Oid table_id) {
 
 bool has_remaining_write_path(Oid table_id) {
   return std::ranges::any_of(list_write_paths(table_id), is_committed_name_in_use);
+}
+
+bool has_fallback_write_path(Oid table_id) {
+  return std::ranges::any_of(list_write_paths(table_id), [](Oid path_id) {
+    return !is_committed_name_in_use(path_id) && is_committed_name_in_any_schema(path_id);
+  });
 }
 
 bool is_locked_against_writes(Oid relation_id) {

@@ -13,6 +13,9 @@ bool has_locked_write_path(Oid table_id);
 /// True if a name by which other transactions write the table, its own or that of a view, still
 /// denotes a relation in this transaction.
 bool has_remaining_write_path(Oid table_id);
+/// True if such a name is now free, and a permanent table or view of another schema has it, to
+/// which a writer's search_path can lead.
+bool has_fallback_write_path(Oid table_id);
 /// Returns the table that receives other transactions' writes to the relation if that is a view,
 /// or InvalidOid.
 Oid find_written_table(Oid view_id);

@@ -92,11 +92,14 @@ bool TableReservation::has_table(TableId id) const {
                              [&](const Entry& entry) { return entry.tablets.table_id == id; });
 }
 
-bool TableReservation::has_reserved(const TableTablets& tablets) {
-  const auto has_answered = [&](const Entry& entry) {
+bool TableReservation::has_answered(const TableTablets& tablets) const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
     return entry.table != nullptr && entry.tablets.contains_tablets(tablets);
-  };
-  if (std::ranges::none_of(entries_, has_answered)) return false;
+  });
+}
+
+bool TableReservation::has_reserved(const TableTablets& tablets) {
+  if (!has_answered(tablets)) return false;
   if (!has_full_old_server_) has_full_old_server_ = has_full_old_server();
   return !*has_full_old_server_;
 }

@@ -45,6 +45,7 @@ class TableReservation {
   /// since.
   bool has_reserved(const TableTablets& tablets);
   /// These raise no error.
+  bool has_answered(const TableTablets& tablets) const;
   bool is_empty() const { return entries_.empty(); }
   bool has_table(TableId id) const;
   /// Releases the tablets of a subtransaction and all later ones. A writer that takes over one of

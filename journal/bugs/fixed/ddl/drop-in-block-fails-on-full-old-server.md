@@ -9,6 +9,7 @@
 **Fix.** Until an upgrade is finalized, such a commit asks the masters whether a tablet server is full. If so, the tablets count as not having answered, and only the analysis of names decides whether the drop is checked.
 Never checking before the finalization was rejected: it would restore the loss for the whole upgrade.
 
-**Cost.** One more call of the masters for such a commit before the finalization. While any server is full then, a drop whose successor that analysis misses, as through `search_path`, can delete a later write, as in 0.5.0.
+**Cost.** One more call of the masters for such a commit before the finalization. That analysis [at first missed `search_path`](unchecked-drop-deletes-write-for-other-schema.md).
 
-**Test.** None in the repository, because the failure needs the programs of 0.5.0. The reviewer's script, which runs them, passes.
+**Test.** `test_drop_in_block_needs_no_vote_while_a_server_is_full` in `tests/compatibility/test_drop_before_finalization.py`. The failure itself needs the programs of 0.5.0,
+so the test shows that the commit collects no vote.
