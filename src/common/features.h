@@ -29,6 +29,7 @@ enum class Feature : uint8_t {
   kRestoredLogParts,
   kLostProducerRecords,
   kTableObjects,
+  kConsumerInvalidation,
 };
 
 struct FeatureDefinition {
@@ -56,6 +57,7 @@ inline constexpr auto kFeatures = std::to_array<FeatureDefinition>({
     {Feature::kRestoredLogParts, 6, "restores of a DDL log above 100 MiB"},
     {Feature::kLostProducerRecords, 6, "ranges whose records of producers are lost"},
     {Feature::kTableObjects, 6, "partitions and foreign keys in a restore of tables"},
+    {Feature::kConsumerInvalidation, 6, "invalidation of consumers by the entry of a recovery"},
 });
 
 using FeatureTable = std::remove_const_t<decltype(kFeatures)>;

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/version_gate.h"
+#include "master/catalog/consumer_service.h"
 #include "master/console/cluster_report.h"
 #include "master/placement/timestamp_placement.h"
 
@@ -41,6 +42,22 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          !update.retired_skipped_ids().empty() || !update.expansions().empty() ||
          !update.adopted_tables().empty() || !update.adopted_dropped_tablets().empty() ||
          !update.kept_tablets().empty();
+}
+
+/// Returns the tables for which `update` records the restart of a tablet from a survivor, and whose
+/// consumers it would not invalidate.
+std::vector<TableId> list_tables_to_invalidate(const Catalog& catalog,
+                                               const pb::CatalogEntry::UpdateCluster& update) {
+  std::vector<TableId> table_ids;
+  for (const pb::TabletRecord& reported : update.memberships()) {
+    const auto tablet = catalog.get_tablets().find({reported.tablet_id()});
+    if (tablet != catalog.get_tablets().end() &&
+        reported.recovery_epoch() > tablet->second.recovery_epoch() &&
+        needs_invalidation_entries(catalog, {tablet->second.table_id()})) {
+      table_ids.push_back({tablet->second.table_id()});
+    }
+  }
+  return table_ids;
 }
 
 pb::DiskStateReport make_position(ServerId server_id, uint64_t wal_position) {
@@ -299,6 +316,16 @@ TabletId Coordinator::find_unreplicated_id() {
 
 void Coordinator::commit_update(pb::CatalogEntry::UpdateCluster update, bool changes_tablets) {
   if (!has_changes(update)) return;
+  if (auto table_ids = list_tables_to_invalidate(get_catalog(), update); !table_ids.empty()) {
+    // The next pass plans the update again.
+    is_update_pending_ = true;
+    term_->reconciler_state.change_tracker.add_all_tablets();
+    return log_consumer_invalidations(replica_, environment_.get_random(), std::move(table_ids),
+                                      [this](const Result<void>& result) {
+                                        is_update_pending_ = false;
+                                        if (term_ && result) schedule_pass();
+                                      });
+  }
   pb::CatalogEntry entry;
   *entry.mutable_update_cluster() = std::move(update);
   is_update_pending_ = changes_tablets;

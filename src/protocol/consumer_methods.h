@@ -12,4 +12,11 @@ inline constexpr ProtobufMethod<pb::ListConsumersRequest, pb::ConsumerList> kLis
 inline constexpr ProtobufMethod<pb::UpdateConsumerRequest, pb::ConsumerList> kUpdateConsumerMethod{
     {246}, PeerRole::kReadWrite};
 
+/// For opening a batch of a consumer with is_invalidated.
+inline std::unexpected<Error> make_invalidated_consumer_error() {
+  return make_error(ErrorCode::kSnapshotTooOld,
+                    "a recovery of the masters or of a tablet may have lost changes that it has "
+                    "read: drop it, create it again and reload its destination");
+}
+
 }  // namespace nyala

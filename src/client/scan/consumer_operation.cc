@@ -82,12 +82,7 @@ void ConsumerOperation::open_batch(Callback<ChangeBatch> on_result) {
   };
   start_operation(std::move(on_done), [this] {
     if (!require_record()) return;
-    if (record_.is_invalidated()) {
-      return finish_operation(
-          make_error(ErrorCode::kSnapshotTooOld,
-                     "a recovery of the masters or of a tablet may have lost changes that it has "
-                     "read: drop it, create it again and reload its destination"));
-    }
+    if (record_.is_invalidated()) return finish_operation(make_invalidated_consumer_error());
     // A later end would hide the deletion of a row that a failed reader of this batch has applied.
     if (record_.has_batch_end()) return finish_operation({});
     pb::ChangeConsumer record = record_;

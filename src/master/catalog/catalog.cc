@@ -444,7 +444,8 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
     case pb::CatalogEntry::kUpdateConsumer: {
       const TableId table_id{entry.update_consumer().table_id()};
       RETURN_IF_ERROR(find_table(table_id, {}));
-      return update_consumer(*tables_.at(table_id).mutable_consumers(), entry.update_consumer());
+      return update_consumer(*tables_.at(table_id).mutable_consumers(), entry.update_consumer(),
+                             is_feature_enabled(Feature::kConsumerInvalidation));
     }
     case pb::CatalogEntry::kMarkRedundantDdl:
       mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);
@@ -945,7 +946,8 @@ void Catalog::record_membership(const pb::TabletRecord& update) {
   }
   // The consumers may have read writes that the restart from a survivor has discarded.
   if (const auto table = tables_.find({tablet.table_id()});
-      table != tables_.end() && update.recovery_epoch() > tablet.recovery_epoch()) {
+      table != tables_.end() && update.recovery_epoch() > tablet.recovery_epoch() &&
+      is_feature_enabled(Feature::kConsumerInvalidation)) {
     invalidate_consumers(table->second);
   }
   tablet.set_recovery_epoch(update.recovery_epoch());
@@ -1037,7 +1039,7 @@ void Catalog::record_recovery(uint64_t skipped_id_count) {
   for (auto& [table_id, table] : tables_) {
     reserve_lost_versions(table);
     // The lost changes may have opened batches, whose ends no later batch may skip.
-    invalidate_consumers(table);
+    if (is_feature_enabled(Feature::kConsumerInvalidation)) invalidate_consumers(table);
     for (pb::RangeRecord& range : *table.mutable_ranges()) {
       range.set_may_have_lost_placement(!range.has_initial_table_index());
     }

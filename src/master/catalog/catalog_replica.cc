@@ -18,11 +18,13 @@ constexpr char kCheckpointFileName[] = "catalog-copy";
 std::string get_catalog_path(const std::string& directory) { return directory + "/catalog"; }
 
 /// A tablet server or gateway that restarts on a full disk has to register before it serves reads,
-/// reads need the timestamp tablet, and a recovered master has to record its recovery.
+/// reads need the timestamp tablet, and a recovered master has to record its recovery, which
+/// invalidates consumers.
 ProposalClass choose_proposal_class(const pb::CatalogEntry& entry) {
   if (entry.has_register_server() || entry.has_record_recovery() || entry.has_skip_to_version() ||
       entry.has_update_fence() || entry.update_cluster().has_preceding_timestamp_tablet_id() ||
-      entry.update_cluster().has_timestamp_placement()) {
+      entry.update_cluster().has_timestamp_placement() ||
+      entry.update_consumer().consumer().is_invalidated()) {
     return ProposalClass::kReserved;
   }
   return entry.has_update_gateways() ? ProposalClass::kSchemaChange : ProposalClass::kNormal;

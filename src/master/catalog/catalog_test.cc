@@ -491,7 +491,7 @@ TEST_F(CatalogTest, keeps_its_invariants_under_mutated_requests) {
   }
 }
 
-TEST_F(CatalogTest, recoveries_only_invalidate_consumers_below_cluster_version_6) {
+TEST_F(CatalogTest, recoveries_store_nothing_new_below_cluster_version_6) {
   for (const ClusterVersion version : {ClusterVersion{5}, ClusterVersion{6}}) {
     catalog_ = Catalog(Catalog::make_initial_state(ClusterId{1}, version));
     ASSERT_FALSE(apply_changes({make_creation("events")}));
@@ -509,7 +509,7 @@ TEST_F(CatalogTest, recoveries_only_invalidate_consumers_below_cluster_version_6
     entries[2].set_record_recovery(true);
     entries[3].mutable_abandon_servers()->add_undrained_tablet_ids(tablet_id);
     for (const pb::CatalogEntry& entry : entries) ASSERT_FALSE(apply_entry(entry));
-    EXPECT_TRUE(get_table("events").consumers().consumers(0).is_invalidated());
+    EXPECT_EQ(get_table("events").consumers().consumers(0).is_invalidated(), version == 6);
     EXPECT_EQ(get_table("events").has_removed_producers(), version == 6);
     EXPECT_EQ(catalog_.get_tablets().at({tablet_id}).has_dropped_range(), version == 6);
     EXPECT_EQ(catalog_.get_fence().min_registration_epoch() != 0, version == 6);

@@ -27,7 +27,8 @@ Result<void> validate_consumer(const pb::ChangeConsumer& consumer) {
 
 }  // namespace
 
-Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerRequest& request) {
+Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerRequest& request,
+                             bool keeps_invalidation) {
   const pb::ChangeConsumer& consumer = request.consumer();
   auto& consumers = *list.mutable_consumers();
   const auto stored = std::ranges::find(consumers, consumer.name(), &pb::ChangeConsumer::name);
@@ -39,9 +40,9 @@ Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerReq
   }
   RETURN_IF_ERROR(validate_consumer(consumer));
   if (exists) {
-    const bool is_invalidated = stored->is_invalidated();
+    const bool stays_invalidated = keeps_invalidation && stored->is_invalidated();
     *stored = consumer;
-    stored->set_is_invalidated(is_invalidated);
+    if (stays_invalidated) stored->set_is_invalidated(true);
     return {};
   }
   if (std::cmp_greater_equal(consumers.size(), kMaxConsumerCount)) {

@@ -7,11 +7,12 @@
 
 namespace nyala {
 
-/// Applies `request` to the consumers of its table. Errors: kInvalidArgument, kLimitExceeded.
-Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerRequest& request);
+/// Applies `request` to the consumers of its table. With `keeps_invalidation`, it cannot clear
+/// is_invalidated. Errors: kInvalidArgument, kLimitExceeded.
+Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerRequest& request,
+                             bool keeps_invalidation);
 
-/// The mark only makes a client fail, so masters that do not set it may share a cluster with those
-/// that do.
+/// Requires Feature::kConsumerInvalidation. Before it, see log_consumer_invalidations.
 void invalidate_consumers(pb::TableRecord& table);
 
 }  // namespace nyala

@@ -52,7 +52,12 @@ SimulatedCluster::SimulatedCluster(SimulatedClusterOptions options)
       return start_master_server(environment, make_server_options(host_name), options_.master);
     });
   }
-  for (SimulatedNode& master : masters_) check_ok(master.start_server());
+  ProgramVersion master_program = get_build_version();
+  master_program.supported_versions.newest = options_.cluster_version;
+  for (SimulatedNode& master : masters_) {
+    master.get_machine().install_program(master_program);
+    check_ok(master.start_server());
+  }
   while (tservers_.size() < options_.tserver_count) add_tserver();
 }
 

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/version_gate.h"
 #include "master/master_server.h"
 #include "sim/simulation.h"
 #include "tserver/tablet_server.h"
@@ -24,6 +25,8 @@ struct SimulatedClusterOptions {
   TabletServerOptions tserver;
   /// See ServerOptions. The data directory is "/data".
   std::vector<std::string> replica_directories;
+  /// The masters' programs support no later one.
+  ClusterVersion cluster_version = kSupportedVersions.newest;
 };
 
 /// One machine and the server that it runs. Faults are injected through get_machine.

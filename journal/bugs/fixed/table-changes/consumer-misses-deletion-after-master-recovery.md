@@ -8,8 +8,9 @@
 A discarded write is no change at all.
 
 **Fix.** A recovery of the masters invalidates every consumer, and the restart of a tablet from a survivor those of its table. `open_change_batch` then gives `SNAPSHOT_TOO_OLD`,
-for which the manual already has a procedure. Masters and clients of 0.5.0 ignore the flag.
-The first version set it only from cluster version 6 on, and a review showed that a recovery before the finalization then went unnoticed for good.
+for which the manual already has a procedure.
+The first version set the flag only from cluster version 6 on, and a review showed that a recovery before the finalization then went unnoticed for good.
+The second [set it at any version](consumer-flag-diverges-before-finalization.md).
 
 The tablets' leases could show that the masters have missed no batch, but not whose batch a lease is, and a missed lease may have expired.
 
