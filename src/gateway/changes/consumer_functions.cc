@@ -10,6 +10,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/table_reads.h"
 
 extern "C" {
 #include <funcapi.h>
@@ -94,6 +95,8 @@ void list_consumers(FunctionCallInfo fcinfo) {
 
 Datum open_change_batch(FunctionCallInfo fcinfo) {
   const auto [table, name] = read_consumer_arguments(fcinfo);
+  // The end of the batch is the snapshot of a later scan.
+  reserve_checked_tablets(PG_GETARG_OID(0), table->id);
   // Change scans evaluate the policies at the ends of the batch.
   const ChangeBatch batch = get_consumer_result(
       get_backend_client().open_change_batch(table, name, list_policy_tables(fcinfo)));

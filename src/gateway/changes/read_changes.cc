@@ -16,7 +16,9 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/read/executor/row_buffer.h"
+#include "gateway/transaction/chosen_reads.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/table_reads.h"
 
 extern "C" {
 #include <catalog/pg_namespace.h>
@@ -317,6 +319,8 @@ void read_changes(FunctionCallInfo fcinfo) {
       get_columns_argument(fcinfo, 3, get_relation_table(relation)->schema);
   const Timestamp earliest_snapshot = since ? since : until;
   check_select_privilege(relation, columns, earliest_snapshot);
+  reserve_checked_tablets(RelationGetRelid(relation), table->id);
+  record_change_scan(RelationGetRelid(relation), table, until);
   const NestedContext context;
   std::optional<PolicySnapshots> snapshots;
   if (pg_call([&] { return check_enable_rls(RelationGetRelid(relation), InvalidOid, true); }) ==

@@ -53,6 +53,8 @@ struct TransactionContext {
   /// A function has relied on an atomic commit. Its caller cannot undo that by changing the
   /// setting.
   bool requires_atomic_commit = false;
+  /// The cluster time at its start, once transaction/chosen_reads.cc has estimated that.
+  Timestamp start_timestamp;
   ModuleState<CatalogInvalidations> invalidations;          // catalog/catalog_use.cc
   ModuleState<TransactionCatalogUses> catalog_uses;         // catalog/visible_ddl.cc
   ModuleState<PendingCatalogCheck> catalog_check;           // catalog/catalog_check.cc

@@ -8,6 +8,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/read/executor/recoverable_call.h"
 #include "gateway/read/executor/remote_scan.h"
+#include "gateway/transaction/chosen_reads.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/table_reads.h"
@@ -33,11 +34,14 @@ Datum copy_datum(Datum value, Oid type) {
 
 void report_reads(EState* statement, const QueryPlan& plan, std::span<const Relation> relations,
                   std::span<const TableHandle> tables, Timestamp timestamp) {
-  if (has_requested_timestamp()) return;
   for (const QueryNode& node : plan.nodes) {
     const auto* scan = std::get_if<TableNode>(&node.operation);
     if (scan == nullptr) continue;
     const Oid relation_id = RelationGetRelid(relations[scan->table_index]);
+    if (has_requested_timestamp()) {
+      record_historical_read(relation_id, tables[scan->table_index], timestamp);
+      continue;
+    }
     record_table_read(relation_id, tables[scan->table_index], timestamp);
     if (!timestamp) continue;
     get_transaction().report_read(

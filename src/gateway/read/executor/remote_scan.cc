@@ -9,6 +9,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/settings.h"
+#include "gateway/transaction/chosen_reads.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/transaction/table_reads.h"
@@ -160,7 +161,8 @@ void RemoteScan::start_scan(ScanPlan plan) {
 
 void RemoteScan::report_read(Timestamp timestamp) {
   timestamp_ = timestamp;
-  if (has_requested_timestamp()) return;
+  if (has_requested_timestamp())
+    return record_historical_read(RelationGetRelid(relation_), table_, timestamp);
   record_table_read(RelationGetRelid(relation_), table_, timestamp);
   if (!timestamp) return;
   get_transaction().report_read(
