@@ -157,6 +157,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
+- [A statement of 0.3.0's DDL log with a backslash replays with another value](bugs/open/backslash-replays-with-other-value.md)
 - [A change scan misses the rows that the reader's own settings have hidden or shown](bugs/open/change-scan-ignores-reader-settings.md)
 - [A plain insert counts a row that a concurrent higher version then outdates](bugs/open/count-precedes-higher-version.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)

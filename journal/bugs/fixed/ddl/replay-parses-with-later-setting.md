@@ -14,6 +14,6 @@ Prepared statements and PL/pgSQL have the same gap, and so has `backslash_quote`
 exactly one statement, and tries the other setting if it is not, which repairs those entries of old logs.
 
 An old entry that is one statement under both settings, such as the default `'C:\new'`, cannot be told from a correct
-one. It replays as it did in 0.3.0.
+one. It [replays as it did in 0.3.0](../../open/backslash-replays-with-other-value.md).
 
 **Test:** `tests/sql/ddl/test_replay_settings.py` and `tests/compatibility/test_stored_ddl_log.py`.
