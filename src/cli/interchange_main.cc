@@ -190,7 +190,7 @@ void add_export_command(CLI::App& app) {
                             *table_name);
         }
         options->estimated_row_count = summary->row_count;
-        ASSIGN_OR_RETURN(const TableHandle table, context.client.open_table(summary->id));
+        ASSIGN_OR_RETURN(const TableHandle table, context.client.open_table(summary->name));
         if (bounds->since || bounds->consumer_name) {
           ASSIGN_OR_RETURN(const ExportedChanges changes,
                            export_changes(context.client, context.file_system, table, *options,

@@ -1,5 +1,7 @@
 #include "interchange/export/change_export.h"
 
+#include "client/outdated_handles.h"
+
 namespace nyala {
 namespace {
 
@@ -28,6 +30,7 @@ Result<ExportedChanges> export_changes(BlockingClient& client, FileSystem& file_
   options.changes = ChangeSelection{batch.since};
   // The batch may have columns and enum values that were added after `table` was opened.
   ASSIGN_OR_RETURN(const TableHandle current_table, client.open_table(table->id));
+  RETURN_IF_ERROR(client_internal::check_table_name(*table, *current_table, batch.until));
   ASSIGN_OR_RETURN(const uint64_t row_count,
                    export_table(client, file_system, current_table, options, observer, *output));
   if (bounds.consumer_name)

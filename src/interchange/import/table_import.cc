@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "client/master_call.h"
+#include "client/routing/split_routes.h"
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
 #include "common/version_gate.h"
@@ -182,7 +183,8 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   return plan;
 }
 
-/// Returns the routes with which to load `file`. The load also works without an expansion.
+/// Returns `table` with the routes for loading `file`, which also works without an expansion. It
+/// keeps the definition, by which the client detects that a name has been reused.
 TableHandle expand_table(BlockingClient& client, const TableHandle& table, const InputFile& file) {
   std::error_code error;
   if (!table->is_small || std::filesystem::file_size(file.path, error) < kBulkLoadFileBytes ||
@@ -193,12 +195,18 @@ TableHandle expand_table(BlockingClient& client, const TableHandle& table, const
   request.set_wait_ms(kMaxExpansionWait / std::chrono::milliseconds(1));
   return call_master(client, kExpandTablesMethod, request, 2 * kMaxExpansionWait)
       .and_then([&](const pb::ExpandTablesResponse&) { return client.open_table(table->id); })
+      .transform([&](const TableHandle& expanded) {
+        return client_internal::merge_splits(table, *expanded);
+      })
       .value_or(table);
 }
 
 /// `record` may be null.
-Result<void> load_atomically(BlockingClient& client, const ImportPlan& plan, ImportRecord* record,
+Result<void> load_atomically(ConnectOptions options, const ImportPlan& plan, ImportRecord* record,
                              const ProgressObserver& observer) {
+  options.client.trusts_sql_values = true;  // FileConverter has normalized them.
+  ASSIGN_OR_RETURN(const auto owned_client, BlockingClient::create_client(options));
+  BlockingClient& client = *owned_client;
   TableHandle table = plan.table;
   for (const InputFile& file : plan.files) table = expand_table(client, table, file);
   const std::unique_ptr<Transaction> transaction = client.create_transaction();
@@ -287,7 +295,7 @@ Result<void> load_files(BlockingClient& client, const ImportPlan& plan, bool is_
                         ImportRecord* record, std::string_view retry_advice,
                         const ProgressObserver& observer) {
   if (is_atomic) {
-    const Result<void> loaded = load_atomically(client, plan, record, observer);
+    const Result<void> loaded = load_atomically(client.get_options(), plan, record, observer);
     if (loaded) return {};
     return make_error(loaded.error().code, "{}\n{}", loaded.error().message,
                       loaded.error().code == ErrorCode::kOutcomeUnknown
