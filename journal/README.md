@@ -178,6 +178,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Files that a split has linked count several times](bugs/open/linked-files-count-twice.md)
 - [Long scans and reads at a chosen timestamp bypass admission (open)](bugs/open/long-scans-bypass-admission.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
+- [A table serves without a missed range on unknown servers](bugs/open/missed-range-on-unknown-servers.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
@@ -185,9 +186,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
-- [A resend applies again after recovered masters have missed a range and its drop](bugs/open/resend-applies-again-after-missed-range-drop.md)
 - [Rows outside a row filter remain after their schema was published for a while](bugs/open/suspended-row-filter-leaves-rows.md)
-- [A table serves without a range that recovered masters have missed](bugs/open/table-serves-without-missed-range.md)
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
 - [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)

@@ -221,6 +221,8 @@ Result<TableHandle> convert_table(const pb::GetTableResponse& response) {
 Result<TableHandle> convert_cluster_table(const pb::GetTableResponse& response,
                                           ClusterId cluster_id) {
   const pb::TableDefinition& definition = response.table();
+  if (!response.missed_range_error().empty())
+    return make_error(ErrorCode::kUnavailable, "{}", response.missed_range_error());
   if (response.has_unfenced_tablets()) {
     return make_error(ErrorCode::kUnavailable, "table {} is waiting for tablets to be dropped",
                       definition.name());

@@ -14,6 +14,21 @@ void add_lowest_initial_table(pb::TableRecord& table) {
   write_schema_version(*(*table.add_initial_tables() = table.definition()).mutable_schema(), 1);
 }
 
+/// Returns the key ranges that no range of `table` covers.
+std::vector<pb::RangeBounds> list_range_gaps(const pb::TableRecord& table) {
+  std::vector<pb::RangeBounds> gaps;
+  pb::RangeBounds gap;
+  for (const pb::RangeRecord& range : table.ranges()) {
+    gap.set_upper(range.bounds().lower());
+    if (gap.lower() != gap.upper()) gaps.push_back(gap);
+    if (range.bounds().upper().empty()) return gaps;
+    gap.set_lower(range.bounds().upper());
+  }
+  gap.clear_upper();
+  gaps.push_back(gap);
+  return gaps;
+}
+
 }  // namespace
 
 void Catalog::update_adoptions(const pb::CatalogEntry::UpdateCluster& entry) {
@@ -24,6 +39,15 @@ void Catalog::update_adoptions(const pb::CatalogEntry::UpdateCluster& entry) {
     adopt_tablet(tablet, {tablet.table_id()}).set_is_dropped(true);
     dropped_tablet_ids_.insert({tablet.tablet_id()});
     ++unfenced_counts_[{tablet.table_id()}];
+  }
+  if (const auto server = servers_.find({entry.checked_server_id()}); server != servers_.end())
+    server->second.set_checked_next_id(entry.checked_next_id());
+  if (!entry.has_lost_changes()) return;
+  for (pb::TableRecord& table : tables_ | std::views::values) {
+    if (table.lost_versions().empty()) continue;
+    const Timestamp now{std::max(entry.timestamp(), table.definition().change_timestamp())};
+    for (const pb::RangeBounds& gap : list_range_gaps(table))
+      add_lost_range(*table.mutable_removed_producers(), gap, {next_id_ - 1}, now);
   }
 }
 

@@ -102,19 +102,32 @@ Result<void> check_missed_ranges(const Catalog& catalog, Coordinator& coordinato
     }
     changed_ids.insert({table->definition().table_id()});
   }
-  if (!coordinator.get_environment().get_version_gate().is_feature_enabled(
-          Feature::kTabletAdoption)) {
-    return {};
-  }
   for (const TableId table_id : changed_ids) {
-    const pb::TableDefinition& table = catalog.get_tables().at(table_id).definition();
-    if (!may_lack_range(catalog, coordinator.get_view(), table)) continue;
-    return make_error(ErrorCode::kUnavailable,
-                      "table \"{}\" may have a range that the recovery of the masters has missed: "
-                      "start or decommission the tablet servers that are down, and try again",
-                      table.name());
+    RETURN_IF_ERROR(check_ranges_complete(catalog, coordinator.get_view(),
+                                          catalog.get_tables().at(table_id).definition(),
+                                          /*counts_down_servers=*/true));
   }
   return {};
+}
+
+/// Before Feature::kTabletAdoption the catalog records no server's check, so every server that is
+/// down would count, however long ago the masters were recovered.
+Result<void> check_routes_complete(const Catalog& catalog, const ClusterView& view,
+                                   const pb::TableRecord& table) {
+  return check_ranges_complete(catalog, view, table.definition(),
+                               catalog.is_feature_enabled(Feature::kTabletAdoption));
+}
+
+pb::GetTableResponse make_table_response(const Catalog& catalog, const ClusterView& view,
+                                         const pb::TableRecord& table) {
+  pb::GetTableResponse response = describe_table(catalog, view, table);
+  if (const auto checked = check_routes_complete(catalog, view, table); !checked) {
+    response.set_is_ready(false);
+    response.set_has_unfenced_tablets(true);
+    response.clear_before_range_drop();
+    response.set_missed_range_error(checked.error().message);
+  }
+  return response;
 }
 
 /// Until a dropped range is fenced, the table's tablets accept only the definition from before the
@@ -542,12 +555,14 @@ void TableService::get_table(const pb::GetTableRequest& request,
   coordinator_.wait_until(
       [this, find_table] {
         const Result<const pb::TableRecord*> table = find_table();
-        return !table || is_table_ready(replica_.get_catalog(), coordinator_.get_view(), **table);
+        return !table ||
+               (is_table_ready(replica_.get_catalog(), coordinator_.get_view(), **table) &&
+                check_routes_complete(replica_.get_catalog(), coordinator_.get_view(), **table));
       },
       get_wait_duration(request.wait_ms()),
       [this, find_table, reply](const Result<void>& waited) {
         reply(waited.and_then(find_table).transform([this](const pb::TableRecord* table) {
-          return describe_table(replica_.get_catalog(), coordinator_.get_view(), *table);
+          return make_table_response(replica_.get_catalog(), coordinator_.get_view(), *table);
         }));
       });
 }

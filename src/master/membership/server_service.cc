@@ -9,6 +9,7 @@
 #include "master/console/cluster_report.h"
 #include "master/console/cluster_status.h"
 #include "master/membership/master_group.h"
+#include "master/membership/skipped_tablets.h"
 #include "master/membership/tablet_recovery.h"
 #include "protocol/fence_record.h"
 #include "server/heartbeat/membership_conversion.h"
@@ -168,6 +169,15 @@ void ServerService::handle_later_catalog_version(uint64_t catalog_version,
         recovery_count < replica_.get_catalog().get_recovery_count()) {
       spdlog::error("giving up the lost catalog changes through version {}", catalog_version);
       pb::CatalogEntry entry;
+      if (replica_.get_catalog().is_feature_enabled(Feature::kLostProducerRecords)) {
+        // The view has no timestamp until the skip admits a first heartbeat.
+        const Timestamp now =
+            std::max(coordinator_.get_view().get_timestamp(),
+                     make_timestamp(core_.get_environment().get_loop().get_wall_time()));
+        entry.mutable_update_cluster()->set_has_lost_changes(true);
+        entry.mutable_update_cluster()->set_timestamp(now.value);
+        replica_.propose_entry(entry, [](const Result<void>&) {});
+      }
       entry.set_skip_to_version(catalog_version);
       return replica_.propose_entry(entry, [](const Result<void>&) {});
     }
@@ -316,6 +326,13 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
       request.sequence() % std::min(catalog.get_servers().size(), kMaxHeartbeatsPerServerList) ==
           0) {
     add_server_addresses(catalog, request.server_list_hash(), response);
+  }
+  if (catalog.is_feature_enabled(Feature::kTabletAdoption) &&
+      can_record_server_check(catalog, view, server_id)) {
+    pb::CatalogEntry entry;
+    entry.mutable_update_cluster()->set_checked_server_id(server_id.value);
+    entry.mutable_update_cluster()->set_checked_next_id(catalog.get_next_tablet_id().value);
+    replica_.propose_entry(entry, [](const Result<void>&) {});
   }
   exchange_fences(request, response);
   describe_masters(response);

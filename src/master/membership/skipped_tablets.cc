@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "master/catalog/table_change.h"
 #include "master/membership/table_adoption.h"
 #include "master/split/split_adoption.h"
 
@@ -11,6 +12,43 @@ namespace {
 
 /// Each description has a schema, so this bounds the size of a heartbeat.
 constexpr size_t kMaxDescriptionsPerPass = 64;
+
+std::vector<TabletId> list_reported_skipped_ids(const Catalog& catalog, const ClusterView& view) {
+  std::vector<TabletId> tablet_ids;
+  for (const auto& [first, end] : catalog.get_skipped_ids().get_ranges()) {
+    for (auto entry = view.get_tablets().upper_bound({first - 1});
+         entry != view.get_tablets().end() && entry->first.value < end; ++entry) {
+      tablet_ids.push_back(entry->first);
+    }
+  }
+  return tablet_ids;
+}
+
+bool has_replica(const TabletView& tablet, ServerId server_id) {
+  const ReplicaView* replica = tablet.find_replica(server_id);
+  return replica != nullptr && replica->state != pb::REPLICA_STATE_DROPPED;
+}
+
+/// True if the servers whose skipped tablets are not all known could have one of `table`.
+bool may_have_undescribed_tablet(const Catalog& catalog, const ClusterView& view,
+                                 const pb::TableDefinition& table, bool counts_down_servers) {
+  const std::vector<TabletId> skipped_ids = list_reported_skipped_ids(catalog, view);
+  const auto may_have_unknown_tablet = [&](const auto& entry) {
+    const auto& [server_id, server] = entry;
+    if (is_server_lost(server) || !catalog.predates_recovery({server.checked_next_id()}))
+      return false;
+    // The record of a decommissioned server remains, and placement has given it no tablet.
+    if (!view.is_server_live(server_id))
+      return counts_down_servers && server.mode() != pb::SERVER_MODE_DECOMMISSIONING;
+    return std::ranges::any_of(skipped_ids, [&](TabletId tablet_id) {
+      const TabletView& tablet = view.get_tablet(tablet_id);
+      return !tablet.description && has_replica(tablet, server_id);
+    });
+  };
+  // A majority of replicas has each row, so fewer servers cannot have the only copies.
+  const size_t server_count = std::ranges::count_if(catalog.get_servers(), may_have_unknown_tablet);
+  return 2 * server_count > table.replication_factor();
+}
 
 class SkippedTabletPlanner {
  public:
@@ -93,27 +131,94 @@ class SkippedTabletPlanner {
       }
       is_range_removed.push_back(is_removed);
     }
+    std::vector<TabletId> superseded_ids;
     // The rows of a tablet that precedes every range have been removed since.
     std::erase_if(tablet_ids, [&](TabletId tablet_id) {
       if (!is_open && tablet_id > min_listed_id) return false;
       if (may_have_added_rows(table, tablet_id, min_listed_id)) return false;
-      remove_tablet(tablet_id, table_id);
+      if (is_superseded(table, tablet_id)) {
+        superseded_ids.push_back(tablet_id);
+      } else {
+        remove_tablet(tablet_id, table_id);
+      }
       return true;
     });
+    if (is_complete_ && !superseded_ids.empty()) plan_superseded_tablets(table, superseded_ids);
     if (std::ranges::any_of(tablet_ids, [this](TabletId id) { return may_elect_leader(id); }))
       pending_table_ids_.insert(table_id);
-    if (!are_descendants_removed || !is_complete_ || catalog_.has_unfenced_tablets(table_id))
+    if (!are_descendants_removed || !is_complete_ || catalog_.has_unfenced_tablets(table_id)) {
+      const auto adds_range = [&](TabletId id) {
+        const TabletView& tablet = view_.get_tablet(id);
+        return is_tablet_open(tablet) &&
+               is_range_unlisted(table, tablet.description->partition().range());
+      };
+      if (std::ranges::any_of(tablet_ids, adds_range)) pending_table_ids_.insert(table_id);
       return;
+    }
+    // A range of a rewrite can only be adopted with the others.
+    if (table.definition().partition_schema().has_range_key_index() &&
+        (pending_table_ids_.contains(table_id) ||
+         may_have_undescribed_tablet(catalog_, view_, table.definition(),
+                                     /*counts_down_servers=*/true))) {
+      pending_table_ids_.insert(table_id);
+      return;
+    }
     auto adoption = plan_table_adoption(catalog_, view_, table, is_range_removed, tablet_ids);
     if (!adoption || !is_committed(*adoption)) return;
     *plan_.update.add_adopted_tables() = *std::move(adoption);
     pending_table_ids_.insert(table_id);
   }
 
-  /// True if no leader has described the tablet, and a majority of its voters is not lost.
+  /// True if the tablet may have a missed range, and `table` has got new ranges without it.
+  /// check_ranges_complete allows that while the tablet's servers are unknown or count as lost.
+  bool is_superseded(const pb::TableRecord& table, TabletId tablet_id) {
+    const TabletView& tablet = view_.get_tablet(tablet_id);
+    const pb::RangeBounds& bounds = tablet.description->partition().range();
+    const auto is_new = [this](const pb::RangeRecord& range) {
+      return !catalog_.predates_recovery({range.first_tablet_id()});
+    };
+    const auto is_new_or_disjoint = [&](const pb::RangeRecord& range) {
+      return is_new(range) || is_range_below(range.bounds(), bounds) ||
+             is_range_below(bounds, range.bounds());
+    };
+    const TabletId origin_id = tablet.origin.value_or({}).tablet_id;
+    return table.definition().partition_schema().has_range_key_index() &&
+           std::ranges::any_of(table.ranges(), is_new) &&
+           std::ranges::all_of(table.ranges(), is_new_or_disjoint) &&
+           (!origin_id || catalog_.get_skipped_ids().contains_id(origin_id.value)) &&
+           !is_tablet_removed(tablet_id);
+  }
+
+  /// The tablets become a new table once they cover their ranges, unless they have no rows.
+  void plan_superseded_tablets(const pb::TableRecord& table, std::span<const TabletId> tablet_ids) {
+    pb::TableRecord without_ranges;
+    *without_ranges.mutable_definition() = table.definition();
+    auto adoption = plan_table_adoption(catalog_, view_, without_ranges, {}, tablet_ids,
+                                        /*needs_new_table=*/true);
+    if (!adoption) return;
+    const auto is_empty = [this](const pb::TabletRecord& record) {
+      const TabletView& tablet = view_.get_tablet({record.tablet_id()});
+      return tablet.has_statistics && tablet.row_count == 0;
+    };
+    if (!std::ranges::all_of(adoption->tablets(), is_empty)) {
+      *plan_.update.add_adopted_tables() = *std::move(adoption);
+      return;
+    }
+    for (const pb::TabletRecord& tablet : adoption->tablets())
+      remove_tablet({tablet.tablet_id()}, {table.definition().table_id()});
+  }
+
+  /// True if no leader has described the tablet, and neither a majority of its voters nor all its
+  /// reported replicas are lost. The operator cannot give up a voter that the catalog lacks.
   bool may_elect_leader(TabletId tablet_id) {
     const TabletView& tablet = view_.get_tablet(tablet_id);
-    if (is_tablet_open(tablet) || is_tablet_removed(tablet_id)) return false;
+    const auto is_lost = [this](const ReplicaView& replica) {
+      return is_server_lost(*load_.get_server(replica.server_id).record);
+    };
+    if (is_tablet_open(tablet) || is_tablet_removed(tablet_id) ||
+        std::ranges::all_of(tablet.replicas, is_lost)) {
+      return false;
+    }
     const ServerList voters = load_.list_voters(tablet.newest_membership);
     const size_t lost_count = std::ranges::count_if(
         voters, [](const ServerLoad* voter) { return is_server_lost(*voter->record); });
@@ -215,19 +320,34 @@ bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, Cluste
   return planner.is_adoption_pending(table_id);
 }
 
-bool may_lack_range(const Catalog& catalog, const ClusterView& view,
-                    const pb::TableDefinition& table) {
+Result<void> check_ranges_complete(const Catalog& catalog, const ClusterView& view,
+                                   const pb::TableDefinition& table, bool counts_down_servers) {
   if (!table.partition_schema().has_range_key_index() ||
       !catalog.predates_recovery({table.table_id()})) {
-    return false;
+    return {};
   }
-  ClusterLoad load(catalog, view, view.get_options(), ClusterLoad::Scope::kServers);
-  // A majority of replicas has each row, so fewer servers cannot have the only copies.
-  const size_t down_count = std::ranges::count_if(load.get_servers(), [](const ServerLoad& server) {
-    return !server.is_live && !is_server_lost(*server.record);
-  });
-  return 2 * down_count > table.replication_factor() ||
-         is_adoption_pending(catalog, view, load, {table.table_id()});
+  const auto may_adopt_tablet = [&] {
+    ClusterLoad load(catalog, view, view.get_options(), ClusterLoad::Scope::kServers);
+    return is_adoption_pending(catalog, view, load, {table.table_id()});
+  };
+  if (!may_have_undescribed_tablet(catalog, view, table, counts_down_servers) &&
+      (list_reported_skipped_ids(catalog, view).empty() || !may_adopt_tablet())) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kUnavailable,
+      "table \"{}\" may have a range that the recovery of the masters has missed: start or "
+      "decommission the tablet servers that are down or have failed replicas{}, and try again",
+      table.name(),
+      catalog.is_feature_enabled(Feature::kTabletAdoption) ? "" : ", finalize the upgrade");
+}
+
+bool can_record_server_check(const Catalog& catalog, const ClusterView& view, ServerId server_id) {
+  return catalog.predates_recovery({catalog.get_servers().at(server_id).checked_next_id()}) &&
+         view.is_server_live(server_id) &&
+         std::ranges::none_of(list_reported_skipped_ids(catalog, view), [&](TabletId tablet_id) {
+           return has_replica(view.get_tablet(tablet_id), server_id);
+         });
 }
 
 bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id) {

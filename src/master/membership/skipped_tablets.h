@@ -11,15 +11,18 @@ namespace nyala {
 void plan_skipped_tablets(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
                           bool can_adopt_tablets, ReconciliationPlan& plan);
 
-/// True if `table_id` may still adopt a tablet that a server has reported. Requires
-/// Feature::kTabletAdoption.
+/// True if `table_id` may still adopt a tablet that a server has reported. Without
+/// Feature::kTabletAdoption no tablet is described, so each may belong to any table.
 bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
                          TableId table_id);
 
-/// True if the lost changes may have added a range to `table` that it has yet to adopt. Requires
-/// Feature::kTabletAdoption.
-bool may_lack_range(const Catalog& catalog, const ClusterView& view,
-                    const pb::TableDefinition& table);
+/// Fails with kUnavailable if the lost changes may have added a range to `table` that it has yet to
+/// adopt. With `counts_down_servers`, those without pb::ServerRecord::checked_next_id may have it.
+Result<void> check_ranges_complete(const Catalog& catalog, const ClusterView& view,
+                                   const pb::TableDefinition& table, bool counts_down_servers);
+
+/// True if the server's pb::ServerRecord::checked_next_id is outdated and can be raised.
+bool can_record_server_check(const Catalog& catalog, const ClusterView& view, ServerId server_id);
 
 /// True if a live server has a tablet with a skipped ID that may belong to `table_id`.
 bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id);

@@ -132,7 +132,8 @@ pb::TabletRecord make_reported_record(const ClusterView& view, TabletId tablet_i
 
 std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
     const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
-    const std::vector<bool>& is_range_removed, std::span<const TabletId> tablet_ids) {
+    const std::vector<bool>& is_range_removed, std::span<const TabletId> tablet_ids,
+    bool needs_new_table) {
   // The commit of a later table would have closed the earlier ones.
   const pb::TableDefinition* stored = nullptr;
   const auto get_order = [](const pb::TableDefinition& definition) {
@@ -199,7 +200,8 @@ std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
   const auto keeps_sql_type = [&](const ColumnSchema& column) {
     return has_same_sql_type(column, table.definition().sql_rules(), stored->sql_rules());
   };
-  if (!schema || (is_rewrite && !std::ranges::all_of(schema->columns, keeps_sql_type)) ||
+  if (needs_new_table || !schema ||
+      (is_rewrite && !std::ranges::all_of(schema->columns, keeps_sql_type)) ||
       partition_schema.SerializeAsString() != stored->partition_schema().SerializeAsString()) {
     if (is_partial) return std::nullopt;
     schema = *stored_schema;

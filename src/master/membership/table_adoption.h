@@ -12,10 +12,12 @@ namespace nyala {
 /// DDL has removed every tablet of the ranges of `table` that have `is_range_removed`. `tablet_ids`
 /// are described tablets of the table or of its rewrites. The table's own replace each such range,
 /// and add each unlisted one, that their open ones cover. Those of a rewrite must cover all ranges.
-/// If its columns cannot serve as the table's, its tablets become the new table `recovered_ID`.
+/// If its columns cannot serve as the table's, or with `needs_new_table`, the tablets become the
+/// new table `recovered_ID`.
 std::optional<pb::CatalogEntry::AdoptTable> plan_table_adoption(
     const Catalog& catalog, const ClusterView& view, const pb::TableRecord& table,
-    const std::vector<bool>& is_range_removed, std::span<const TabletId> tablet_ids);
+    const std::vector<bool>& is_range_removed, std::span<const TabletId> tablet_ids,
+    bool needs_new_table = false);
 
 /// Returns the creation of the table `recovered_ID`, for `first_id`. It has the columns of
 /// `stored`, and the ranges and options of `table`.

@@ -426,3 +426,33 @@ def test_a_table_is_changed_only_with_its_missed_partition(create_cluster, state
             session.execute(statement)
         cluster.start_nodes("tserver-2", wait=False)
         wait_until(lambda: try_statement(session, "SELECT count(*) FROM trips") == [(100,)], 60)
+
+
+def test_no_scan_omits_a_missed_partition_whose_server_is_down(create_cluster):
+    with recover_without_server_of_missed_partition(create_cluster) as (_, session):
+        with pytest.raises(psycopg.Error, match="may have a range that the recovery"):
+            session.execute("SELECT count(*) FROM trips")
+        session.execute("DROP TABLE trips")
+
+
+def test_a_resend_has_no_effect_after_a_missed_range_and_its_drop(create_cluster):
+    add_range = "SELECT nyala.add_range_partition('totals', 0, 10)"
+    cluster = create_cluster(tservers=1, memory_limit="256MiB")
+    session = cluster.open_connection()
+    cluster.stop_nodes("master-0")
+    session.execute("CREATE TABLE totals (id int PRIMARY KEY, total int) PARTITION BY RANGE (id)")
+    session.execute("SELECT nyala.add_range_partition('totals', 10, 20)")
+    cluster.start_nodes("master-0")
+    command = read_survivor_command(cluster)
+    cluster.stop_nodes("master-1")
+    session.execute(add_range)
+    send_increment(cluster)
+    session.execute("SELECT nyala.drop_range_partition('totals', 0, 10)")
+    with recover_masters(cluster, command) as session:
+        session.execute(add_range)
+        with pytest.raises(nyala.WriteError, match="OUTCOME_UNKNOWN"):
+            send_increment(cluster)
+        send_increment(cluster, key=10, client_id=8)
+        cluster.run_command("recover", "--accept-resends")
+        send_increment(cluster, key=3, client_id=9)
+        assert session.execute("TABLE totals ORDER BY id").fetchall() == [(3, 5), (10, 5)]

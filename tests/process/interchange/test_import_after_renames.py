@@ -1,4 +1,4 @@
-"""An import gives the names of tables, columns and enum values the meaning that they have in SQL."""
+"""An import gives the names of tables, columns and enum values the same meaning as SQL."""
 
 import fcntl
 import os

@@ -1,4 +1,7 @@
 // Recovered masters have missed the creation, move or replacement of tablets.
+#include "client/master_call.h"
+#include "common/version_gate.h"
+#include "protocol/version_methods.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {
@@ -352,8 +355,14 @@ class MissedRangeTest : public UnlistedTabletTest {
   }
 
   /// The missed range has 100 rows, and only server 0 of its three is running.
-  void miss_range() {
-    start_cluster(1, 3);
+  void miss_range(ClusterVersion version = kSupportedVersions.newest) {
+    start_cluster(1, 0);
+    ProgramVersion program = get_build_version();
+    program.supported_versions.newest = version;
+    get_master(0).get_machine().kill_process();
+    get_master(0).get_machine().install_program(program);
+    restart_with_disk(get_master(0), nullptr);
+    add_tservers(3);
     check_ok(change_table(make_range_table()));
     save_master_image();
     check_ok(change_table(make_range_addition(0)));
@@ -362,6 +371,103 @@ class MissedRangeTest : public UnlistedTabletTest {
     recover_master();
   }
 };
+
+TEST_F(MissedRangeTest, the_table_has_no_routes_until_it_has_the_range) {
+  miss_range();
+  EXPECT_FALSE(convert_table(check_ok(get_table("events", 5s))));
+  for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
+  EXPECT_EQ(count_rows(open_table("events")), 100);
+}
+
+TEST_F(MissedRangeTest, the_table_waits_for_the_finalization_of_an_upgrade) {
+  miss_range(5);
+  for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
+  run_for(1min);
+  EXPECT_FALSE(change_table(make_range_addition(0), 5s));
+  EXPECT_FALSE(convert_table(check_ok(get_table("events"))));
+  get_master(0).get_machine().kill_process();
+  get_master(0).get_machine().install_program(get_build_version());
+  check_ok(get_master(0).start_server());
+  run_for(10s);
+  check_ok(run_call(kFinalizeUpgradeMethod));
+  EXPECT_EQ(count_rows(open_table("events")), 100);
+}
+
+TEST_F(MissedRangeTest, a_server_that_has_reported_since_the_recovery_may_be_down) {
+  start_cluster(1, 3);
+  pb::TableChange creation = make_range_table();
+  creation.mutable_create_table()->set_replication_factor(1);
+  check_ok(change_table(creation));
+  save_master_image();
+  check_ok(change_table(make_range_addition(0)));
+  recover_master();
+  const Address address = open_table("events")->tablets.at(0).replicas.at(0);
+  get_tserver(get_tserver(0).get_address() == address ? 1 : 0).get_machine().kill_process();
+  get_master(0).get_machine().kill_process();
+  check_ok(get_master(0).start_server());
+  run_for(10s);
+  check_ok(change_table(make_range_addition(100)));
+  check_ok(insert_rows(open_table("events"), 0, 200));
+}
+
+TEST_F(MissedRangeTest, a_rewrite_is_adopted_only_with_all_its_ranges) {
+  start_cluster(1, 3);
+  pb::TableChange creation = make_range_table();
+  creation.mutable_create_table()->set_replication_factor(1);
+  *creation.mutable_create_table()->add_ranges() = make_range(0, 100);
+  check_ok(change_table(creation));
+  save_master_image();
+  check_ok(change_table(make_range_addition(100)));
+  *creation.mutable_create_table()->add_ranges() = make_range(100, 200);
+  rewrite_table(creation, 200);
+  run_for(10s);
+  const TableHandle table = open_table("events");
+  ASSERT_NE(table->tablets.at(0).replicas, table->tablets.at(1).replicas);
+  SimulatedNode& node = *std::ranges::find(cluster_->get_tservers(), table->tablets[1].replicas[0],
+                                           &SimulatedNode::get_address);
+  node.get_machine().kill_process();
+  recover_master();
+  check_ok(node.start_server());
+  run_for(1min);
+  EXPECT_EQ(count_rows(open_table("events")), 200);
+}
+
+TEST_F(MissedRangeTest, no_table_waits_for_servers_that_have_left_before_the_recovery) {
+  start_cluster(1, 5);
+  check_ok(change_table(make_range_table()));
+  for (const size_t index : {3, 4})
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_DECOMMISSIONING);
+  run_for(3min);
+  for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
+  save_master_image();
+  recover_master();
+  check_ok(change_table(make_range_addition(0)));
+  check_ok(insert_rows(open_table("events"), 0, 100));
+}
+
+TEST_F(MissedRangeTest, a_range_on_unknown_servers_becomes_a_new_table_after_an_addition) {
+  for (const int64_t lower : {0, 100}) {
+    client_.reset();
+    start_cluster(1, 5);
+    check_ok(change_table(make_range_table()));
+    save_master_image();
+    // They stay the timestamp voters, and get no other replica.
+    for (SimulatedNode& node : cluster_->get_tservers())
+      set_server_mode(node, pb::SERVER_MODE_MAINTENANCE);
+    add_tservers(3);
+    check_ok(change_table(make_range_addition(0)));
+    check_ok(insert_rows(open_table("events"), 0, 100));
+    const TabletId first_id = open_table("events")->tablets[0].id;
+    set_added_servers_running(false);
+    recover_master();
+    check_ok(change_table(make_range_addition(lower)));
+    check_ok(insert_rows(open_table("events"), lower, 30));
+    set_added_servers_running(true);
+    run_for(1min);
+    EXPECT_EQ(count_rows(open_table("events")), 30);
+    EXPECT_EQ(count_rows(open_table(fmt::format("recovered_{}", first_id))), 100);
+  }
+}
 
 TEST_F(MissedRangeTest, the_replication_factor_can_only_be_lowered) {
   miss_range();

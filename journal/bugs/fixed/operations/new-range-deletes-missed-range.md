@@ -9,10 +9,8 @@
 **Fix.** A range-partitioned table from before the recovery rejects new ranges and rewrites while it may still adopt a tablet: one that a server has reported and whose majority is not lost,
 or an unreported one, if as many servers are down as a majority of its replicas.
 
-Keeping such tablets as `recovered_N` would also cover unknown servers. It was not built, because the catalog does not record whether a range was added or truncated.
+Later fixes cover [other changes](truncated-rows-return-with-missed-range.md), [unknown servers and cluster version 5](new-range-deletes-range-on-unknown-servers.md).
 
-**What remains.** The masters cannot know of a range whose replicas are all on servers that are down and whose registration they have missed too. The check needs cluster version 6, so finalize a missed upgrade again before adding a range.
-
-**Cost.** Such a table rejects those changes, and the truncation of one partition, whenever that many servers are down, also long after the recovery. With one replica, one server is enough.
+**Cost.** Such a table rejects those changes, and the truncation of one partition, while that many servers are down that [have not reported since the recovery](table-serves-without-missed-range.md). With one replica, one server is enough.
 
 **Test.** `test_no_partition_replaces_a_missed_one_whose_server_is_down` in `tests/process/cluster/test_recovered_catalog.py`, and `no_range_is_added_until_a_missed_one_has_a_majority` in `tests/scenario/master/unlisted_tablet_test.cc`.

@@ -8,7 +8,7 @@
 
 **Fix.** A tablet whose range overlaps none of the table's is kept unless it is closed, and open ones that cover their range add it. A missed rewrite brings such ranges along.
 
-**What remains.** Until its tablets have majorities, the table [serves without that range](../../open/table-serves-without-missed-range.md). Adding it again [used to delete them](new-range-deletes-missed-range.md). The name of the partition is lost with its statement.
+**What remains.** Until its tablets have majorities, the table [used to serve without that range](table-serves-without-missed-range.md). Adding it again [used to delete them](new-range-deletes-missed-range.md). The name of the partition is lost with its statement.
 
 **Cost.** A range whose addition was only staged can appear, without rows.
 

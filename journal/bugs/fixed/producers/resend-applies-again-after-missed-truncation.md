@@ -12,7 +12,7 @@ The survivor can also have the truncation, and lack only its records. A sweep in
 Ten coarser delays had all missed it. So the recovery also counts the records of every unfinished drop as lost.
 One delay still failed: the recovered master had finished the drop on a first heartbeat, before it recorded its recovery. It now runs no reconciliation pass until then.
 
-**What remains.** [A missed addition and drop of a range](../../open/resend-applies-again-after-missed-range-drop.md).
+[A missed addition and drop of a range](resend-applies-again-after-missed-range-drop.md) was fixed later.
 
 **Cost.** New client IDs are blocked too. So are the producers of a range that was only added, because the masters cannot tell that it was never truncated.
 
