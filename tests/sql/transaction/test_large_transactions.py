@@ -5,6 +5,7 @@ import random
 import numpy
 import nyala
 import pytest
+from cluster_control import has_sanitizer
 
 LIMIT_MIB = 256
 
@@ -47,6 +48,9 @@ def test_insert_of_unordered_keys(small_cluster):
     client = nyala.connect(small_cluster.directory)
     table = client.open_table("parcels")
     row_count, batch_row_count, id_sum = 36_000_000, 1_000_000, 0
+    # The passes of the dry run take quadratic time, and all rows exceed pytest's timeout.
+    if has_sanitizer(small_cluster.get_node("tserver-0")["pid"]):
+        row_count //= 4
     with client.create_transaction() as transaction:
         for first_index in range(0, row_count, batch_row_count):
             ids = numpy.arange(first_index, first_index + batch_row_count) * 1_327_217_885 % 2**31
