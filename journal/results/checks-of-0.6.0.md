@@ -10,7 +10,10 @@ All ran on one machine with 32 cores.
 |---|---|
 | C++ tests under ASan and UBSan | All 1,899 pass |
 | C++ tests under TSan | 1,785 of 1,787 pass, and none reports a race. Two scenarios of the masters reached the limit of 900 s. At a load of 50 they pass unchanged, in 217 and 337 s |
-| SQL tests under ASan | 3,177 pass, and 4 of large transactions time out: `test_insert_of_unordered_keys`, and three of `test_cancelled_large_commit.py`. That was not traced |
+| SQL tests under ASan | 3,177 pass, and 4 of large transactions time out: `test_insert_of_unordered_keys`, and three of `test_cancelled_large_commit.py` |
+
+The three had [a cause in the product](../bugs/fixed/transactions/slow-expression-extends-slice.md), and pass since its fix. `test_insert_of_unordered_keys` did not hang: with a longer timeout it passes in 867 s,
+against 148 s in the release build, both on a loaded machine. Over 5 minutes went to the passes of its dry run, of which more rows need more. Under a sanitizer it now inserts a quarter of the rows, in 124 s.
 
 In a run of `.ci/run` under the same load, `StoreClusteringTest` reached that limit at the lowest priority, and `RelayMemoryTest` [found a bug](../bugs/fixed/memory/machine-pause-disconnects-clients.md).
 
