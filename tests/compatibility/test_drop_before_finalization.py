@@ -40,8 +40,9 @@ def fill_first_server(cluster, session):
 def drop_before_write(cluster, session):
     """Returns the result of a commit that fails if, and only if, the tablet of `alerts` votes."""
     table = nyala.connect(cluster.directory).open_table("alerts")
+    (new_id,) = session.execute("SELECT count(*) + 1 FROM alerts").fetchone()
     execute_statements(session, "BEGIN", "DROP TABLE alerts CASCADE")
-    table.upsert({"id": [1]})
+    table.insert({"id": [new_id]})
     return try_statement(session, "COMMIT")
 
 
