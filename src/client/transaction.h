@@ -49,6 +49,8 @@ struct CommitOptions {
   /// If set, the wait for a table that an open transaction with DDL has locked extends `timeout`
   /// likewise, and ends the call with kTimedOut after this time.
   std::optional<Duration> lock_timeout;
+  /// If set, it is called about three times a second during that wait.
+  std::function<void()> on_lock_wait;
   /// Fills CommitResult::outcomes, which costs memory for each row.
   bool reports_row_outcomes = false;
   /// If a row is rejected, the tablets reserve the keys of the checked rows for this object's next

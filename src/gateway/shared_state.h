@@ -100,6 +100,8 @@ struct SharedState {
   std::atomic<bool> must_replay_yield;
   /// The greatest commit timestamp of this gateway's marks. See StatementMarks.
   std::atomic<uint64_t> last_mark_timestamp;
+  /// When a write of this gateway last found a table reserved by another transaction.
+  std::atomic<std::chrono::steady_clock::time_point> last_table_wait_time;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
   CircuitBreakerTable avoidance_table;

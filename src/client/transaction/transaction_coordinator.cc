@@ -209,6 +209,7 @@ bool TransactionCoordinator::account_lock_wait() {
                                            : !is_table_lock_error(cause)) {
     return true;
   }
+  if (call_->options.on_lock_wait) call_->options.on_lock_wait();
   call_->lock_wait += elapsed;
   if (call_->lock_wait >= *call_->options.lock_timeout) return false;
   extend_deadline(elapsed);

@@ -195,6 +195,10 @@ class RecordedDdl final : public PendingDdl {
     }
     return ranges;
   }
+  void reserve_deferred_locks() override { get_writer_locks().reserve_deferred_locks(); }
+  void record_later_read(Timestamp snapshot) override {
+    get_writer_locks().record_later_read(snapshot);
+  }
   void protect_locked_reads() override {
     for (const Oid relation_id : list_locked_reads()) {
       // Only a refresh writes a materialized view, and two of them conflict by their deletions.

@@ -12,7 +12,7 @@
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/relation_locks.h"
-#include "gateway/transaction/request_boundary.h"
+#include "gateway/transaction/view_privileges.h"
 
 extern "C" {
 #include <utils/lsyscache.h>
@@ -24,10 +24,6 @@ namespace {
 constexpr Duration kMaxTimestampWait = std::chrono::seconds(5);
 /// After each statement, only so many of the last locks of views are tested for a redirection.
 constexpr size_t kMaxTestedNameCount = 16;
-
-/// False if the client learns of the statement's end only after the commit. Any write may then
-/// count as an earlier one.
-bool can_precede_writes() { return !is_catalog_worker() && !commits_with_request(); }
 
 /// Returns a timestamp between all acknowledged writes and those that begin later, or nothing if
 /// the timestamp voters do not answer. It needs no tablet of `table`.
@@ -51,20 +47,23 @@ std::optional<Timestamp> fetch_lock_time(const TableHandle& table) {
 }  // namespace
 
 bool WriterLocks::Lock::is_redirected() const {
-  if (column_name.empty()) return has_redirected_name(locked_id, tablets.relation_id);
+  if (column_name.empty()) {
+    return has_redirected_name(locked_id, tablets.relation_id) ||
+           (is_of_view() && has_redirected_column(locked_id, tablets.relation_id));
+  }
   const AttrNumber number = pg_call([&] { return get_attnum(locked_id, column_name.c_str()); });
   return number != InvalidAttrNumber && number != column_number;
 }
 
 void WriterLocks::add_table_lock(const TableTablets& tablets) {
   // The rename of a schema does not lock its tables.
-  if (tablets.table_id && can_precede_writes() && is_locked_against_writes(tablets.relation_id))
+  if (tablets.table_id && !is_catalog_worker() && is_locked_against_writes(tablets.relation_id))
     locks_.push_back({.locked_id = tablets.relation_id, .tablets = tablets});
 }
 
 void WriterLocks::add_column_lock(const TableTablets& tablets, std::string name,
                                   const std::string& new_name) {
-  if (!tablets.table_id || !can_precede_writes()) return;
+  if (!tablets.table_id || is_catalog_worker()) return;
   const AttrNumber number =
       pg_call([&] { return get_attnum(tablets.relation_id, new_name.c_str()); });
   locks_.push_back({.locked_id = tablets.relation_id,
@@ -74,13 +73,14 @@ void WriterLocks::add_column_lock(const TableTablets& tablets, std::string name,
 }
 
 void WriterLocks::add_view_lock(Oid view_id) {
-  if (!can_precede_writes()) return;
+  if (is_catalog_worker()) return;
   const Oid relation_id = find_written_table(view_id);
   if (!pg_call([&] { return is_nyala_relation(relation_id); })) return;
   if (const TableId table_id = get_table_id(relation_id)) {
     locks_.push_back({.locked_id = view_id,
                       .tablets = {relation_id, table_id},
-                      .is_partition = is_committed_partition(view_id)});
+                      .is_partition = is_committed_partition(view_id),
+                      .can_reserve = pg_call([&] { return can_exclude_writers(relation_id); })});
   }
 }
 
@@ -90,7 +90,7 @@ void WriterLocks::exclude_writers() {
   std::optional<Timestamp> time;
   bool has_fetched = false;
   for (Lock& lock : locks_) {
-    if (lock.time) continue;
+    if (lock.time || lock.is_deferred) continue;
     const Result<TableHandle> table =
         open_cached_table(lock.tablets.table_id, get_commit_timeout());
     if (table && !std::exchange(has_fetched, true)) time = fetch_lock_time(*table);
@@ -106,6 +106,7 @@ void WriterLocks::reserve_locked_tablets() const {
   std::vector<TableTablets> provisional_tablets;
   size_t tested_name_count = 0;
   for (const Lock& lock : locks_ | std::views::reverse) {
+    if (!lock.can_reserve || (lock.is_deferred && !lock.time)) continue;
     if (!lock.is_of_view()) {
       if (!lock.time) tablets.push_back(lock.tablets);
     } else if (++tested_name_count > kMaxTestedNameCount) {
@@ -117,6 +118,23 @@ void WriterLocks::reserve_locked_tablets() const {
     }
   }
   get_transaction().get_reservation().reserve_tablets(tablets, provisional_tablets);
+}
+
+void WriterLocks::reserve_deferred_locks() const {
+  std::vector<TableTablets> tablets;
+  size_t tested_name_count = 0;
+  for (const Lock& lock : locks_ | std::views::reverse) {
+    if (!lock.is_deferred || lock.time || !lock.can_reserve) continue;
+    if (!lock.is_of_view() || (++tested_name_count <= kMaxTestedNameCount && lock.is_redirected()))
+      tablets.push_back(lock.tablets);
+  }
+  get_transaction().get_reservation().reserve_tablets(tablets);
+}
+
+void WriterLocks::record_later_read(Timestamp snapshot) {
+  for (Lock& lock : locks_) {
+    if (lock.is_deferred) lock.time = std::min(lock.time.value_or(kMaxTimestamp), snapshot);
+  }
 }
 
 void WriterLocks::discard_subtransaction(SubTransactionId subtransaction_id) {

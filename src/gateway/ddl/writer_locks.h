@@ -3,7 +3,9 @@
 // another table or column.
 //
 // Such tablets must be unchanged from the end of the locking statement until the commit. Their
-// writers wait meanwhile, as far as TableReservation can make them. Requires C++ mode.
+// writers wait meanwhile, as far as TableReservation can make them. If the client learns of that
+// end only after the commit, the lock is deferred: any write may count as an earlier one, until the
+// transaction reads a table. Requires C++ mode.
 #pragma once
 
 #include <map>
@@ -11,6 +13,7 @@
 #include <string>
 #include <vector>
 
+#include "gateway/transaction/request_boundary.h"
 #include "gateway/transaction/table_reservation.h"
 
 namespace nyala {
@@ -21,10 +24,14 @@ class WriterLocks {
   void add_table_lock(const TableTablets& tablets);
   /// For one that renames the column `name` to `new_name`, or drops it if that is empty.
   void add_column_lock(const TableTablets& tablets, std::string name, const std::string& new_name);
-  /// For one that replaces, renames or drops the relation. Ignores all but updatable views.
+  /// For one that replaces, renames or drops the relation, or renames its column. Ignores all but
+  /// updatable views.
   void add_view_lock(Oid view_id);
   /// Call it before a statement with DDL returns.
   void exclude_writers();
+  /// See PendingDdl.
+  void reserve_deferred_locks() const;
+  void record_later_read(Timestamp snapshot);
   /// Raises no error.
   void discard_subtransaction(SubTransactionId subtransaction_id);
 
@@ -52,9 +59,12 @@ class WriterLocks {
     AttrNumber column_number = InvalidAttrNumber;
     /// Such a view excludes only the writers of its range.
     bool is_partition = false;
+    /// False for a view whose role could not lock the table. Only the commit checks it.
+    bool can_reserve = true;
+    bool is_deferred = commits_with_request();
     SubTransactionId subtransaction_id = GetCurrentSubTransactionId();
     /// Every write that began after the locking statement has a greater timestamp. Absent until
-    /// exclude_writers.
+    /// exclude_writers. That of a deferred lock is the earliest snapshot of the later scans.
     std::optional<Timestamp> time;
   };
 

@@ -19,15 +19,16 @@ constexpr uint32 kWaitClassMask = 0xFF000000;
 }  // namespace
 
 std::function<bool()> make_activity_check(std::chrono::steady_clock::duration idle_timeout,
-                                          bool is_lock_wait_idle) {
+                                          std::function<bool()> is_lock_wait_idle) {
   using Clock = std::chrono::steady_clock;
   // The backend writes both sampled values as single words, and a stale one costs only one sample.
-  return [idle_timeout, is_lock_wait_idle, wait_event = std::atomic_ref(MyProc->wait_event_info),
+  return [idle_timeout, is_lock_wait_idle = std::move(is_lock_wait_idle),
+          wait_event = std::atomic_ref(MyProc->wait_event_info),
           last_statement_time = TimestampTz(), last_active_time = Clock::now()] mutable {
     const uint32 event = wait_event.load(std::memory_order_relaxed);
     const TimestampTz statement_time = GetCurrentStatementStartTimestamp();
     const bool is_idle = event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE ||
-                         (is_lock_wait_idle && (event & kWaitClassMask) == PG_WAIT_LOCK);
+                         ((event & kWaitClassMask) == PG_WAIT_LOCK && is_lock_wait_idle());
     if (std::exchange(last_statement_time, statement_time) != statement_time || !is_idle) {
       last_active_time = Clock::now();
     }

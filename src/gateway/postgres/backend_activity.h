@@ -9,10 +9,10 @@ struct PGPROC;
 namespace nyala {
 
 /// The result samples the backend's state, and returns false once all samples of `idle_timeout`
-/// have found it waiting for its client, or with `is_lock_wait_idle` for a lock, without a new
-/// statement. One thread at a time may call it.
+/// have found it waiting for its client, or for a lock while `is_lock_wait_idle` returned true,
+/// without a new statement. One thread at a time may call it.
 std::function<bool()> make_activity_check(std::chrono::steady_clock::duration idle_timeout,
-                                          bool is_lock_wait_idle);
+                                          std::function<bool()> is_lock_wait_idle);
 
 /// True if the process waits for its client, a lock or the end of pg_sleep.
 bool is_waiting_idly(const PGPROC* process);

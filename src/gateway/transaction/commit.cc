@@ -11,6 +11,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/postgres/backend_activity.h"
+#include "gateway/shared_state.h"
 #include "gateway/transaction/absence_checks.h"
 #include "gateway/transaction/buffer/column_rows.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -47,6 +48,8 @@ constexpr Duration kMaxReservationWait = 5s;
 constexpr Duration kDeadlockTimeout = 3s;
 /// As long as an idle transaction can delay the DDL of another gateway.
 constexpr Duration kMaxIdleReservationDuration = 3s;
+/// Above the interval of CommitOptions::on_lock_wait.
+constexpr Duration kMaxTableWaitAge = 2s;
 /// So many absence checks are renewed and sent within milliseconds.
 constexpr size_t kMaxUnreservedCheckCount = 1024;
 /// A commit is a conflict once it has been rejected with errors of so many different rows.
@@ -145,6 +148,17 @@ bool can_deadlock() {
 /// Returns how long a write waits for a table that another transaction has reserved.
 Duration get_table_wait() {
   return std::min(get_lock_timeout(), can_deadlock() ? kDeadlockTimeout : Duration::max());
+}
+
+void record_table_wait() {
+  get_shared_state().last_table_wait_time = std::chrono::steady_clock::now();
+}
+
+/// True if a write of this gateway waits for a reservation. It keeps its local locks meanwhile, so
+/// a wait for a lock may be part of a cycle that PostgreSQL cannot detect. Thread-safe.
+bool has_waiting_writer() {
+  return std::chrono::steady_clock::now() <
+         get_shared_state().last_table_wait_time.load() + kMaxTableWaitAge;
 }
 
 CommitResult get_commit_result(Result<CommitResult> result) {
@@ -251,6 +265,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
           {.timeout = get_commit_timeout(),
            .max_timeout_extension = get_max_timeout_extension(),
            .lock_timeout = get_table_wait(),
+           .on_lock_wait = record_table_wait,
            .reports_row_outcomes = mode == CommitMode::kReportOutcomes,
            .reserves_rejected_keys = attempt_duration || reserves_all_keys,
            .reserves_all_keys = reserves_all_keys,
@@ -432,8 +447,9 @@ bool reserve_table_keys(std::span<const TableHandle> tables, bool has_unlocked_t
        .lock_timeout = std::min(get_commit_timeout(), get_lock_timeout()),
        .only_reserves_tablets = true,
        .reservation_duration = kTableReservationDuration,
-       .is_reservation_needed =
-           make_activity_check(kMaxIdleReservationDuration, has_unlocked_table)});
+       .is_reservation_needed = make_activity_check(
+           kMaxIdleReservationDuration,
+           [has_unlocked_table] { return has_unlocked_table || has_waiting_writer(); })});
   pg_call([] { CHECK_FOR_INTERRUPTS(); });
   if (result) std::move(clear_after_error).Cancel();
   return result.has_value();

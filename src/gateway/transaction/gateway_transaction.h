@@ -58,7 +58,7 @@ class GatewayTransaction {
   RowLocks& get_row_locks() { return row_locks_; }
   StatementMarks& get_marks() { return marks_; }
   TableReservation& get_reservation() { return reservation_; }
-  const PendingDdl& get_ddl() const { return ddl_; }
+  PendingDdl& get_ddl() const { return ddl_; }
   TransactionSnapshots& get_snapshots() { return snapshots_; }
   bool has_changes() const {
     return !writes_.is_empty() || ddl_.has_changes() || must_retry_ || !rolled_back_.is_empty() ||

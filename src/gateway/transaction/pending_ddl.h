@@ -59,6 +59,10 @@ class PendingDdl {
   /// `table` is null if the transaction has created it.
   virtual std::vector<KeyRange> list_ranges(Oid relation_id, const Table* table) const = 0;
 
+  /// A lock of a request that commits by itself excludes writers from the next scan of any table.
+  /// Call the first before that scan's snapshot is taken.
+  virtual void reserve_deferred_locks() = 0;
+  virtual void record_later_read(Timestamp snapshot) = 0;
   /// Only a commit with DDL checks the tables that the transaction has read under a lock. This adds
   /// a change without effect if there is such a table, and no other change.
   virtual void protect_locked_reads() = 0;

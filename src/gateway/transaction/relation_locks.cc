@@ -1,12 +1,15 @@
 #include "gateway/transaction/relation_locks.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
+#include <string>
 #include <vector>
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/catalog_scan.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/view_privileges.h"
 
 extern "C" {
 #include <catalog/dependency.h>
@@ -42,12 +45,17 @@ void scan_rows(CatalogState state, Oid catalog_id, Oid index_id, AttrNumber attr
   pg_call([&] { UnregisterSnapshot(snapshot); });
 }
 
+/// Requires PostgreSQL mode.
+Query* read_rule_query(HeapTuple rule, TupleDesc descriptor) {
+  bool is_null = false;
+  const Datum action = heap_getattr(rule, Anum_pg_rewrite_ev_action, descriptor, &is_null);
+  return linitial_node(Query, castNode(List, stringToNode(TextDatumGetCString(action))));
+}
+
 /// Returns the relation that receives the writes to the view of `rule`, or InvalidOid. Requires
 /// PostgreSQL mode.
 Oid find_base_relation(HeapTuple rule, TupleDesc descriptor) {
-  bool is_null = false;
-  const Datum action = heap_getattr(rule, Anum_pg_rewrite_ev_action, descriptor, &is_null);
-  Query* query = linitial_node(Query, castNode(List, stringToNode(TextDatumGetCString(action))));
+  Query* query = read_rule_query(rule, descriptor);
   if (view_query_is_auto_updatable(query, /*check_cols=*/false) != nullptr) return InvalidOid;
   const int index = linitial_node(RangeTblRef, query->jointree->fromlist)->rtindex;
   return rt_fetch(index, query->rtable)->relid;
@@ -61,6 +69,19 @@ bool is_permanent_view(Oid relation_id, CatalogState state) {
               is_view = row->relkind == RELKIND_VIEW && row->relpersistence != RELPERSISTENCE_TEMP;
             });
   return is_view;
+}
+
+/// False if the owner of the committed view lacks the privileges to write its relation `base_id`.
+bool may_write_base_relation(Oid view_id, Oid base_id) {
+  const OpenRelation classes(RelationRelationId, AccessShareLock);
+  bool is_denied = false;
+  scan_rows(CatalogState::kCommitted, RelationRelationId, ClassOidIndexId, Anum_pg_class_oid,
+            view_id, [&](HeapTuple view) {
+              is_denied =
+                  lacks_write_privileges(view, RelationGetDescr(classes.get_relation()), base_id);
+            });
+  // The writes to a partition need no privileges of its owner.
+  return !is_denied || is_committed_partition(view_id);
 }
 
 /// Adds the views whose committed query passes writes to the relation, unless `relation_ids` has
@@ -82,7 +103,8 @@ void add_writable_views(Oid relation_id, std::vector<Oid>& relation_ids) {
                   view_id = static_cast<Form_pg_rewrite>(GETSTRUCT(rule))->ev_class;
               });
     if (!std::ranges::contains(relation_ids, view_id) &&
-        is_permanent_view(view_id, CatalogState::kCommitted))
+        is_permanent_view(view_id, CatalogState::kCommitted) &&
+        may_write_base_relation(view_id, relation_id))
       relation_ids.push_back(view_id);
   }
 }
@@ -144,15 +166,48 @@ Oid follow_views(Oid relation_id, CatalogState state) {
   // Views can form a cycle.
   std::set<Oid> visited_ids;
   while (is_permanent_view(relation_id, state)) {
-    if (!visited_ids.insert(relation_id).second) return InvalidOid;
+    const Oid view_id = relation_id;
+    if (!visited_ids.insert(view_id).second) return InvalidOid;
     scan_rows(state, RewriteRelationId, RewriteRelRulenameIndexId, Anum_pg_rewrite_ev_class,
               relation_id, [&](HeapTuple rule) {
                 if (static_cast<Form_pg_rewrite>(GETSTRUCT(rule))->ev_type != '0' + CMD_SELECT)
                   return;
                 relation_id = find_base_relation(rule, RelationGetDescr(rules.get_relation()));
               });
+    if (state == CatalogState::kCommitted && OidIsValid(relation_id) &&
+        !may_write_base_relation(view_id, relation_id)) {
+      return InvalidOid;
+    }
   }
   return relation_id;
+}
+
+/// Returns by name the table's column that receives the writes to each column of the relation, or
+/// InvalidAttrNumber. Requires that follow_views leads from the relation to a table.
+std::map<std::string, AttrNumber> map_written_columns(Oid relation_id, CatalogState state) {
+  std::map<std::string, AttrNumber> numbers;
+  scan_rows(state, AttributeRelationId, AttributeRelidNumIndexId, Anum_pg_attribute_attrelid,
+            relation_id, [&](HeapTuple tuple) {
+              const auto* row = static_cast<Form_pg_attribute>(GETSTRUCT(tuple));
+              if (row->attnum > 0 && !row->attisdropped)
+                numbers[NameStr(row->attname)] = row->attnum;
+            });
+  const OpenRelation rules(RewriteRelationId, AccessShareLock);
+  const auto follow_rule = [&](HeapTuple rule) {
+    if (static_cast<Form_pg_rewrite>(GETSTRUCT(rule))->ev_type != '0' + CMD_SELECT) return;
+    List* targets = read_rule_query(rule, RelationGetDescr(rules.get_relation()))->targetList;
+    for (auto& [name, number] : numbers) {
+      const TargetEntry* target = get_tle_by_resno(targets, number);
+      const bool is_column = target != nullptr && IsA(target->expr, Var);
+      number = is_column ? castNode(Var, target->expr)->varattno : AttrNumber{InvalidAttrNumber};
+    }
+    relation_id = find_base_relation(rule, RelationGetDescr(rules.get_relation()));
+  };
+  while (is_permanent_view(relation_id, state)) {
+    scan_rows(state, RewriteRelationId, RewriteRelRulenameIndexId, Anum_pg_rewrite_ev_class,
+              relation_id, follow_rule);
+  }
+  return numbers;
 }
 
 }  // namespace
@@ -183,6 +238,21 @@ bool has_redirected_name(Oid relation_id, Oid table_id) {
   return std::ranges::any_of(list_write_paths(relation_id), [&](Oid path_id) {
     const Oid written_id = follow_views(resolve_committed_name(path_id), CatalogState::kCurrent);
     return OidIsValid(written_id) && written_id != table_id;
+  });
+}
+
+bool has_redirected_column(Oid view_id, Oid table_id) {
+  return std::ranges::any_of(list_write_paths(view_id), [&](Oid path_id) {
+    const Oid named_id = resolve_committed_name(path_id);
+    if (follow_views(named_id, CatalogState::kCurrent) != table_id) return false;
+    const auto numbers = map_written_columns(named_id, CatalogState::kCurrent);
+    const auto is_redirected = [&](const auto& committed) {
+      const auto current = numbers.find(committed.first);
+      return committed.second > 0 && current != numbers.end() && current->second > 0 &&
+             current->second != committed.second;
+    };
+    return std::ranges::any_of(map_written_columns(path_id, CatalogState::kCommitted),
+                               is_redirected);
   });
 }
 

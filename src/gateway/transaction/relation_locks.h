@@ -28,5 +28,8 @@ bool is_committed_name_in_use(Oid relation_id);
 /// `relation_id` is the table or a view that writes it. True if its committed name, or that of a
 /// view which writes it, passes writes to another table in this transaction.
 bool has_redirected_name(Oid relation_id, Oid table_id);
+/// True if such a name still leads to the table, but the name of one of its columns leads to
+/// another column of that table.
+bool has_redirected_column(Oid view_id, Oid table_id);
 
 }  // namespace nyala

@@ -14,6 +14,7 @@
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/snapshot.h"
+#include "gateway/transaction/view_privileges.h"
 
 namespace nyala {
 namespace {
@@ -59,23 +60,33 @@ bool is_table_replaced(const TableHandle& table, Timestamp snapshot) {
          get_backend_client().get_async_client().get_newest_table(table)->earliest_snapshot;
 }
 
+/// True if the current scan follows DDL, and shows its statement the present rows.
+bool is_read_after_ddl() {
+  return get_transaction().get_ddl().has_started() && !has_requested_timestamp() &&
+         !get_transaction_context().reads.get_state().is_ddl_scan_running;
+}
+
 }  // namespace
 
 void reserve_checked_tablets(Oid relation_id, TableId table_id) {
-  if (!get_transaction().get_ddl().has_started() || has_requested_timestamp() ||
-      get_transaction_context().reads.get_state().is_ddl_scan_running) {
-    return;
-  }
+  if (!is_read_after_ddl()) return;
+  get_transaction().get_ddl().reserve_deferred_locks();
   std::vector<TableTablets> tablets;
   for (const auto& [id, read] : get_table_reads()) {
     if (is_locked_against_writes(id)) tablets.append_range(read.removed_tablets);
   }
-  if (has_locked_write_path(relation_id)) tablets.push_back({relation_id, table_id});
+  // The owner of a view must not stop the writers of a table that it could not lock.
+  if (has_locked_write_path(relation_id) && (is_locked_against_writes(relation_id) || pg_call([&] {
+                                               return can_exclude_writers(relation_id);
+                                             }))) {
+    tablets.push_back({relation_id, table_id});
+  }
   get_transaction().get_reservation().reserve_tablets(tablets);
 }
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot) {
   if (!snapshot) return;
+  if (is_read_after_ddl()) get_transaction().get_ddl().record_later_read(snapshot);
   TableRead& read = get_table_reads()[relation_id];
   if (read.table == nullptr) read.table = table;
   TableReadTimes& times = read.times;

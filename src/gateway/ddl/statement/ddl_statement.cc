@@ -66,29 +66,20 @@ bool keeps_provisional_tables(Node* statement) {
          IsA(statement, CreateTableAsStmt);
 }
 
-/// Returns the relations, possibly views, whose name `statement` can free or give another query.
+/// Returns the relations, possibly views, whose name or column name `statement` can free or give
+/// another query. Omits those that it drops.
 std::vector<Oid> list_displaced_relations(Node* statement) {
-  std::vector<const RangeVar*> names;
+  const RangeVar* name = nullptr;
   if (IsA(statement, ViewStmt) && castNode(ViewStmt, statement)->replace) {
-    names = {castNode(ViewStmt, statement)->view};
-  } else if (IsA(statement, RenameStmt) && castNode(RenameStmt, statement)->subname == nullptr) {
-    names = {castNode(RenameStmt, statement)->relation};
+    name = castNode(ViewStmt, statement)->view;
+  } else if (IsA(statement, RenameStmt)) {
+    name = castNode(RenameStmt, statement)->relation;
   } else if (IsA(statement, AlterObjectSchemaStmt)) {
-    names = {castNode(AlterObjectSchemaStmt, statement)->relation};
-  } else if (IsA(statement, DropStmt) && castNode(DropStmt, statement)->removeType == OBJECT_VIEW) {
-    const List* objects = castNode(DropStmt, statement)->objects;
-    for (int index = 0; index < list_length(objects); ++index) {
-      names.push_back(
-          pg_call([&] { return makeRangeVarFromNameList(list_nth_node(List, objects, index)); }));
-    }
+    name = castNode(AlterObjectSchemaStmt, statement)->relation;
   }
-  std::vector<Oid> relation_ids;
-  for (const RangeVar* name : names) {
-    if (name == nullptr) continue;
-    const Oid id = pg_call([&] { return RangeVarGetRelid(name, NoLock, /*missing_ok=*/true); });
-    if (OidIsValid(id)) relation_ids.push_back(id);
-  }
-  return relation_ids;
+  if (name == nullptr) return {};
+  const Oid id = pg_call([&] { return RangeVarGetRelid(name, NoLock, /*missing_ok=*/true); });
+  return OidIsValid(id) ? std::vector{id} : std::vector<Oid>();
 }
 
 Node* find_cluster_statement() { return get_statement_context().ddl.cluster_statement; }
@@ -320,11 +311,12 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   const bool has_quota = has_log_quota();
   const std::optional<ProbeResult> probe =
       probe_without_temporary_relations(planned, logged.text, run_planned);
-  const std::vector<Oid> displaced_ids = list_displaced_relations(statement);
+  std::vector<Oid> displaced_ids = list_displaced_relations(statement);
   const CommandId first_command_id = advance_command_id();
   const auto run_checked_statement = [&] {
     const NestedContext context;
     context->ddl.captured_statement = &logged;
+    context->ddl.dropped_view_ids = &displaced_ids;
     run_without_temporary_objects(statement, logged.text,
                                   [&] { run_cluster_statement(statement, run_statement); });
   };
@@ -389,6 +381,10 @@ void check_object_change(ObjectAccessType access, Oid class_id, Oid object_id, i
   } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
              !is_catalog_worker() && OidIsValid(find_partition_parent(object_id))) {
     cpp_call([&] { check_partition_drop(find_cluster_statement(), object_id); });
+  } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
+             get_statement_context().ddl.dropped_view_ids != nullptr &&
+             get_rel_relkind(object_id) == RELKIND_VIEW) {
+    cpp_call([&] { get_statement_context().ddl.dropped_view_ids->push_back(object_id); });
   } else if (access == OAT_POST_CREATE && find_cluster_statement() == nullptr &&
              !is_catalog_worker() &&
              !static_cast<const ObjectAccessPostCreate*>(argument)->is_internal) {

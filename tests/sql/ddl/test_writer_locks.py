@@ -1,0 +1,152 @@
+"""Which DDL excludes the writers of other gateways, for which roles, and without a deadlock."""
+
+import pytest
+from cluster_control import wait_until
+from sql.ddl.test_waiting_writers import PAUSE, run_writer
+from sql.paused_statement import PAUSE as LOCK_WAIT
+from sql.statements import try_statement
+
+
+@pytest.fixture
+def owner(gateway_pair):
+    gateway_pair.owner.execute("""
+        CREATE TABLE t (id int PRIMARY KEY, value int) WITH (tablets = 1);
+        CREATE TABLE other (LIKE t INCLUDING ALL) WITH (tablets = 1)
+    """)
+    return gateway_pair.owner
+
+
+@pytest.mark.parametrize("has_second_tablet", [False, True])
+def test_opposite_reloads_beside_writers_do_not_deadlock(gateway_pair, owner, has_second_tablet):
+    owner.execute("CREATE TABLE log (id int PRIMARY KEY)")
+    loaders = [gateway_pair.open_session(index) for index in (0, 1)]
+    writers = [gateway_pair.open_session(index) for index in (0, 1)]
+    for index, (writer, name) in enumerate(zip(writers, ["other", "t"], strict=True)):
+        writer.execute(f"SET statement_timeout = '120s'; BEGIN; INSERT INTO {name} VALUES (1, 1)")
+        if has_second_tablet:
+            writer.execute(f"INSERT INTO log VALUES ({index})")
+    for loader, name in zip(loaders, ["t", "other"], strict=True):
+        loader.execute(f"SET lock_timeout = '120s'; BEGIN; TRUNCATE {name}")
+    reloads = [
+        gateway_pair.start_statement(loader, f"TRUNCATE {name}; COMMIT")
+        for loader, name in zip(loaders, ["other", "t"], strict=True)
+    ]
+    commits = [gateway_pair.start_statement(writer, "COMMIT") for writer in writers]
+    assert {reload.result() for reload in reloads} <= {"TRUNCATE TABLE", "40001"}
+    assert {commit.result() for commit in commits} <= {"COMMIT", "40001"}
+
+
+@pytest.fixture
+def analyst(gateway_pair, owner):
+    owner.execute(f"GRANT CREATE ON SCHEMA {gateway_pair.name} TO {gateway_pair.name}")
+    return gateway_pair.open_role_session(0)
+
+
+SWITCH = "CREATE OR REPLACE VIEW v AS TABLE other"
+REPORT = "CREATE OR REPLACE VIEW v AS SELECT * FROM t WHERE id > 0; CREATE TABLE report AS TABLE v"
+
+
+@pytest.mark.parametrize(
+    ("privileges", "options", "statements", "expected_outcome"),
+    [
+        (None, "", SWITCH, "COMMIT"),
+        ("SELECT", "", REPORT, "COMMIT"),
+        ("SELECT", "", "DROP VIEW v", "COMMIT"),
+        # These views can pass writes, which the commit cannot tell from direct ones.
+        (None, "WITH (security_invoker)", SWITCH, "40001"),
+        ("SELECT, INSERT (id)", "", SWITCH, "40001"),
+        ("SELECT, INSERT", "", REPORT, "40001"),
+    ],
+)
+def test_view_does_not_stop_writers_that_its_role_cannot_lock_out(
+    gateway_pair, owner, analyst, privileges, options, statements, expected_outcome
+):
+    if privileges:
+        owner.execute(f"GRANT {privileges} ON t TO {gateway_pair.name}")
+    analyst.execute(f"CREATE VIEW v {options} AS TABLE t")
+    writer = gateway_pair.open_session(1)
+    writer.execute("SET lock_timeout = '2s'")
+    analyst.execute(f"BEGIN; {statements}")
+    with run_writer(gateway_pair, lambda _: analyst.execute(PAUSE)):
+        outcome = try_statement(writer, "INSERT INTO t VALUES (1, 1)")
+    assert (outcome, try_statement(analyst, "COMMIT")) == ("INSERT 0 1", expected_outcome)
+
+
+def test_view_is_checked_after_its_owner_has_lost_its_privileges(gateway_pair, owner, analyst):
+    role = gateway_pair.name
+    owner.execute(f"GRANT INSERT ON t TO {role}")
+    analyst.execute("CREATE VIEW v AS TABLE t")
+    writer = gateway_pair.open_role_session(1)
+    owner.execute(f"BEGIN; REVOKE INSERT ON t FROM {role}; SET LOCAL ROLE {role}; {SWITCH}")
+    writer.execute("INSERT INTO v VALUES (1, 1)")
+    assert try_statement(owner, "COMMIT") == "40001"
+
+
+@pytest.mark.parametrize(
+    ("name", "switch"),
+    [
+        ("t", "ALTER TABLE t RENAME TO retired; CREATE TABLE t (LIKE other INCLUDING ALL)"),
+        ("t", "ALTER TABLE t RENAME value TO retired; ALTER TABLE t ADD value int"),
+        ("v", SWITCH),
+    ],
+)
+@pytest.mark.parametrize("request_format", ["{}", "DO $$BEGIN {}; END$$"])
+def test_write_that_a_rotation_has_not_read_reaches_the_new_table(
+    gateway_pair, owner, name, switch, request_format
+):
+    owner.execute("""
+        CREATE VIEW v AS TABLE t; CREATE TABLE totals (id int PRIMARY KEY);
+        CREATE TABLE segments (row_count int); SET test.lock_id = '1'
+    """)
+    observer, writer = gateway_pair.open_session(0), gateway_pair.open_session(1)
+    observer.execute("SELECT pg_advisory_lock(1)")
+    is_blocked = f"SELECT FROM unnest(pg_blocking_pids({owner.info.backend_pid}))"
+    statements = f"""{switch}; INSERT INTO segments SELECT count(*) FROM totals;
+        INSERT INTO segments SELECT 0 WHERE NOT {LOCK_WAIT}"""
+    rotation = gateway_pair.start_statement(owner, request_format.format(statements))
+    wait_until(lambda: observer.execute(is_blocked).fetchall())
+    write = gateway_pair.start_statement(
+        writer, f"INSERT INTO {name} (id, value) VALUES (1, 1); INSERT INTO totals VALUES (1)"
+    )
+    observer.execute("SELECT pg_advisory_unlock(1)")
+    rotation_outcome, write_outcome = rotation.result(), write.result()
+    assert rotation_outcome in ["DO", "ALTER TABLE", "CREATE VIEW", "40001"]
+    assert write_outcome in ["INSERT 0 1", "40001"]
+    [(retired_count,)] = owner.execute(
+        f"SELECT count(*) - (SELECT count(value) FROM {name}) FROM totals"
+    )
+    expected_rows = [] if rotation_outcome == "40001" else [(retired_count,)]
+    assert try_statement(owner, "TABLE segments") == expected_rows
+
+
+RECREATION = "CREATE VIEW v AS SELECT id, value FROM other"
+
+
+@pytest.mark.parametrize("has_write", [False, True])
+@pytest.mark.parametrize(
+    ("statements", "is_switch"),
+    [
+        (f"DROP FUNCTION is_shown CASCADE; {RECREATION}", True),
+        (f"DROP OWNED BY {{role}}; {RECREATION}", True),
+        ("CREATE OR REPLACE VIEW v AS SELECT id, spare AS value, value AS spare FROM t", True),
+        ("CREATE OR REPLACE VIEW base AS SELECT id, spare AS value, value AS spare FROM t", True),
+        ("ALTER VIEW v RENAME value TO old; ALTER VIEW v RENAME spare TO value", True),
+        ("DROP FUNCTION is_shown CASCADE; CREATE VIEW v AS SELECT spare, id, value FROM t", False),
+        ("ALTER VIEW v RENAME spare TO unused", False),
+    ],
+)
+def test_indirect_switch_of_a_view_fails_after_a_write(
+    gateway_pair, owner, statements, is_switch, has_write
+):
+    role = gateway_pair.name
+    owner.execute(f"""
+        ALTER TABLE t ADD spare int; CREATE VIEW base AS TABLE t; GRANT ALL ON base TO {role};
+        CREATE FUNCTION is_shown() RETURNS bool RETURN true;
+        CREATE VIEW v AS SELECT * FROM base WHERE is_shown(); ALTER VIEW v OWNER TO {role}
+    """)
+    table = gateway_pair.open_table("t")
+    owner.execute(f"BEGIN; {statements.format(role=role)}")
+    if has_write:
+        # It returns once the idle transaction's reservation has lapsed.
+        table.insert({"id": [1], "value": [1]})
+    assert try_statement(owner, "COMMIT") == ("40001" if is_switch and has_write else "COMMIT")
