@@ -4,6 +4,7 @@ import pytest
 from compatibility.test_stored_cluster import create_stopped_cluster
 from ingest_process import IngestProcess
 from kafka_cluster import KafkaCluster
+from process.ingest.kafka.conftest import create_stream, resources  # noqa: F401
 
 pytestmark = pytest.mark.slow
 
@@ -36,3 +37,19 @@ def test_position_has_only_its_topic_id_until_finalization(network_namespace, cr
             cluster.run_command("upgrade", "finalize")
             assert f'"topic_id":"{topic_id}"' in recreate_row(2)
     assert session.execute("SELECT id FROM ingested").fetchall() == [(2,)]
+
+
+def test_ingest_follows_a_rewrite(network_namespace, create_cluster, create_stream):  # noqa: F811
+    cluster = create_stopped_cluster(create_cluster, "0.5.0")
+    cluster.start_cluster()
+    stream = create_stream(cluster, "(id int PRIMARY KEY)")
+    process = stream.start_ingest()
+    for key, type_name in enumerate(["bigint", "int", "bigint"]):
+        if key == 2:
+            cluster.run_command("upgrade", "finalize")
+        stream.send_messages([{"id": key}])
+        stream.wait_for_commit(process)
+        stream.run_sql(f"ALTER TABLE $table ALTER id TYPE {type_name}")
+    stream.send_messages([{"id": 3}])
+    stream.wait_for_commit(process)
+    assert stream.list_rows() == [(0,), (1,), (2,), (3,)]

@@ -192,7 +192,8 @@ Result<SinkResult> MessageWriter::commit_batch(std::span<const KafkaMessage> mes
   const bool has_details = sink_.is_feature_enabled(Feature::kKafkaPositionDetails);
   SourcePositions positions;
   for (auto& [partition, position] : batch.positions) {
-    position.target = get_position_target();
+    // Without the feature there is no TableHistory, which tells a rewritten table from another.
+    if (has_details) position.target = get_position_target();
     positions[format_as(partition)] = encode_kafka_position(position, has_details);
   }
   // The tablets reject a definition in which an enum value has a former label.

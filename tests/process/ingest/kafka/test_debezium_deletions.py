@@ -156,7 +156,8 @@ def test_unavailable_values_equal_the_source_after_random_replays(cluster, creat
         assert stream.list_rows() == sorted(rows.values())
 
 
-def test_key_without_a_schema_has_the_encoding_of_the_values(cluster, create_stream):
+def delete_key_without_a_schema(cluster, create_stream):
+    """Returns a stream whose second process should have left only the price 0.10."""
     stream = create_stream(cluster, "(price numeric(9,2), at timestamp, PRIMARY KEY (price, at))")
     fields = [
         {"field": "price", "name": "connect.data.Decimal", "parameters": {"scale": "1"}},
@@ -177,5 +178,10 @@ def test_key_without_a_schema_has_the_encoding_of_the_values(cluster, create_str
     events = [make_event(key, {"op": "c", "after": key}) for key in keys]
     stream.ingest_messages([*events, make_event(keys[2], {"op": "d"})], FORMAT)
     stream.ingest_messages([(keys[1], None)], FORMAT)
+    return stream
+
+
+def test_key_without_a_schema_has_the_encoding_of_the_values(cluster, create_stream):
+    stream = delete_key_without_a_schema(cluster, create_stream)
     assert stream.run_sql("SELECT price FROM $table") == [(Decimal("0.10"),)]
     assert stream.list_dead_letters() == []
