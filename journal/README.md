@@ -186,6 +186,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
+- [Before finalization, a restart forgets the encodings of keys](bugs/open/restart-forgets-key-encodings.md)
 - [Rows outside a row filter remain after their schema was published for a while](bugs/open/suspended-row-filter-leaves-rows.md)
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
 - [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)
