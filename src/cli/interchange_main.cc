@@ -198,6 +198,7 @@ void add_export_command(CLI::App& app) {
           return fmt::format("Exported {} changes to {}, since {} until {}", changes.row_count,
                              options->path, changes.batch.since.value, changes.batch.until.value);
         }
+        RETURN_IF_ERROR(check_view_is_populated(context.client, *table));
         ASSIGN_OR_RETURN(const uint64_t row_count, export_table(context.client, context.file_system,
                                                                 table, *options, context.observer));
         return fmt::format("Exported {} rows to {}", row_count, options->path);

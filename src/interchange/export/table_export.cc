@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "client/enum_labels.h"
+#include "client/master_call.h"
 #include "client/write/row_selection.h"
 #include "common/data/hidden_key.h"
 #include "interchange/export/csv_output.h"
@@ -16,6 +17,7 @@
 namespace nyala {
 namespace {
 
+constexpr Duration kListingTimeout = std::chrono::seconds(30);
 constexpr size_t kRowGroupBytes = 128 << 20;
 /// The Parquet writer encodes the columns of one call in parallel, and then waits for the slowest.
 constexpr size_t kParquetCallBytes = 16 << 20;
@@ -200,6 +202,23 @@ Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,
 }
 
 }  // namespace
+
+Result<void> check_view_is_populated(BlockingClient& client, const Table& table) {
+  if (!table.sql_rules.is_materialized_view) return {};
+  pb::ListTablesRequest request;
+  request.set_includes_sql_objects(true);
+  request.set_omits_definitions(true);
+  ASSIGN_OR_RETURN(const pb::ListTablesResponse response,
+                   call_master(client, kListTablesMethod, request, kListingTimeout));
+  for (const pb::TableObjects& objects : response.sql_objects().table_objects()) {
+    if (objects.table_name() != table.name || !objects.is_unpopulated_view()) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "materialized view \"{}\" has not been populated: run REFRESH MATERIALIZED VIEW",
+        table.name);
+  }
+  return {};
+}
 
 Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
                               const TableHandle& table, const ExportOptions& options,

@@ -27,6 +27,10 @@ struct ExportOptions {
   std::vector<ColumnId> columns;
 };
 
+/// Returns kInvalidArgument if `table` is a materialized view that is not populated. The masters
+/// know that from cluster version 6 on.
+Result<void> check_view_is_populated(BlockingClient& client, const Table& table);
+
 /// Returns the row count once the file is durable under its name. After an error, an earlier file
 /// of that name is unchanged.
 Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
