@@ -35,16 +35,27 @@ bool has_reused_label(const Table& earlier, const Table& newest,
   return false;
 }
 
+/// Returns the name of `column`, and the names that it has got since and given up before `newest`.
+std::span<const std::string> list_names_since(const ColumnSchema& column, const Table& newest) {
+  const ColumnSchema* current = newest.schema.find_column(column.id);
+  const auto history =
+      current ? newest.former_column_names.find(current->name) : newest.former_column_names.end();
+  if (history != newest.former_column_names.end()) {
+    const auto first_name = std::ranges::find(history->second, column.name);
+    if (first_name != history->second.end()) return {first_name, history->second.end()};
+  }
+  return {&column.name, 1};
+}
+
 }  // namespace
 
 Result<void> check_table_name(const Table& requested, const Table& newest, Timestamp snapshot) {
   const auto lost_name = newest.lost_names.find(requested.name);
   if (lost_name == newest.lost_names.end() || snapshot < lost_name->second) return {};
-  return make_error(
-      ErrorCode::kNotFound,
-      "table \"{}\" was renamed to \"{}\", and another table has taken its name: open "
-      "the table again",
-      requested.name, newest.name);
+  return make_error(ErrorCode::kNotFound,
+                    "table \"{}\" was renamed to \"{}\", and another table has taken its name, or "
+                    "one that it had since: open the table again",
+                    requested.name, newest.name);
 }
 
 Result<void> check_column_names(const Table& requested, const Table& newest,
@@ -52,12 +63,15 @@ Result<void> check_column_names(const Table& requested, const Table& newest,
   if (!newest.name_reuse_time || requested.schema.version == newest.schema.version) return {};
   for (const ColumnId id : columns) {
     const ColumnSchema* column = requested.schema.find_column(id);
-    const ColumnSchema* named = column ? newest.schema.find_column(column->name) : nullptr;
-    if (named == nullptr || named->id == id) continue;
-    return make_error(
-        ErrorCode::kSchemaMismatch,
-        "another column of table \"{}\" has taken the name \"{}\": open the table again",
-        newest.name, column->name);
+    if (column == nullptr) continue;
+    for (const std::string& name : list_names_since(*column, newest)) {
+      const ColumnSchema* named = newest.schema.find_column(name);
+      if (named == nullptr || named->id == id) continue;
+      return make_error(
+          ErrorCode::kSchemaMismatch,
+          "another column of table \"{}\" has taken the name \"{}\": open the table again",
+          newest.name, name);
+    }
   }
   return {};
 }

@@ -9,10 +9,11 @@
 
 namespace nyala::client_internal {
 
-/// Returns kNotFound if another table had taken the name of `requested` by `snapshot`.
+/// Returns kNotFound if another table had taken the name of `requested`, or a later name of it, by
+/// `snapshot`.
 Result<void> check_table_name(const Table& requested, const Table& newest, Timestamp snapshot);
 /// Returns kSchemaMismatch if another column has the name that `requested` has for one of
-/// `columns`.
+/// `columns`, or a later name of that column.
 Result<void> check_column_names(const Table& requested, const Table& newest,
                                 std::span<const ColumnId> columns);
 

@@ -239,6 +239,8 @@ Result<TableHandle> convert_cluster_table(const pb::GetTableResponse& response,
               .is_small = definition.is_small(),
               .enum_rename_time = {response.enum_rename_timestamp()}};
   for (const auto& [name, timestamp] : response.lost_names()) table.lost_names[name] = {timestamp};
+  for (const auto& [name, list] : response.former_column_names())
+    table.former_column_names[name].assign_range(list.names());
   ASSIGN_OR_RETURN(table.schema, decode_schema(definition.schema()));
   table.tablets.reserve(response.tablets_size());
   for (const pb::TabletLocation& location : response.tablets()) {

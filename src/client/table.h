@@ -50,9 +50,11 @@ struct Table {
   Timestamp name_reuse_time;
   /// It has few tablets, until the masters learn of many rows or of a bulk load.
   bool is_small = false;
-  /// The table's former names that another table has taken, each with the timestamp of that.
-  /// encode_table omits this field and the next.
+  /// The table's former names that another table has taken, and the names that it had before those,
+  /// each with the timestamp of the first such reuse. encode_table omits this field and the rest.
   std::map<std::string, Timestamp> lost_names;
+  /// By the name of a renamed column, its former names, oldest first. Only with name_reuse_time.
+  std::map<std::string, std::vector<std::string>> former_column_names;
   /// When a value of an enum type of its columns was last renamed.
   Timestamp enum_rename_time;
 };

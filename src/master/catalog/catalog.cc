@@ -759,6 +759,11 @@ void Catalog::describe_name_changes(const pb::TableDefinition& table,
       get_entry_timestamp(reused_names_.find_enum_rename_position(table_id), table).value);
   for (const auto& [name, position] : reused_names_.list_lost_names(table_id))
     (*response.mutable_lost_names())[name] = get_entry_timestamp(position, table).value;
+  if (response.name_reuse_timestamp() == 0) return;
+  for (const auto& [name, names] : reused_names_.list_former_column_names(table_id)) {
+    (*response.mutable_former_column_names())[name].mutable_names()->Assign(names.begin(),
+                                                                            names.end());
+  }
 }
 
 Timestamp Catalog::get_entry_timestamp(uint64_t position, const pb::TableDefinition& table) const {

@@ -74,7 +74,7 @@ class Catalog {
   uint64_t get_definition_position() const { return definition_position_; }
   /// Returns the position of the last entry with an effective_timestamp, or 0.
   uint64_t get_stamped_position() const { return stamped_position_; }
-  /// Sets name_reuse_timestamp, lost_names and enum_rename_timestamp.
+  /// Sets name_reuse_timestamp, lost_names, former_column_names and enum_rename_timestamp.
   void describe_name_changes(const pb::TableDefinition& table,
                              pb::GetTableResponse& response) const;
 

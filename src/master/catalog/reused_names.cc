@@ -4,6 +4,23 @@
 #include <utility>
 
 namespace nyala {
+namespace {
+
+void record_rename(ReusedNames::NameHistory& history, const std::string& old_name,
+                   const std::string& new_name) {
+  history.push_back(old_name);
+  std::erase(history, new_name);
+}
+
+void record_column_rename(std::map<std::string, ReusedNames::NameHistory>& histories,
+                          const pb::RenameColumn& rename) {
+  ReusedNames::NameHistory history = std::move(histories[rename.name()]);
+  histories.erase(rename.name());
+  record_rename(history, rename.name(), rename.new_name());
+  histories[rename.new_name()] = std::move(history);
+}
+
+}  // namespace
 
 std::set<TableId> ReusedNames::add_entry(const pb::DdlEntry& entry) {
   std::set<TableId> outdated_ids;
@@ -23,6 +40,7 @@ std::set<TableId> ReusedNames::add_entry(const pb::DdlEntry& entry) {
       case pb::TableChange::kRenameTable:
         take_table_name(table_id, change.rename_table(), entry.position(), outdated_ids);
         tables_[table_id].lost_names.erase(change.rename_table());
+        record_rename(tables_[table_id].history, change.table_name(), change.rename_table());
         for (const auto& [other_id, position] : former_table_names_[change.rename_table()]) {
           uint64_t& reuse_position = tables_[table_id].reuse_position;
           if (other_id != table_id) reuse_position = std::max(reuse_position, position);
@@ -40,9 +58,11 @@ std::set<TableId> ReusedNames::add_entry(const pb::DdlEntry& entry) {
       case pb::TableChange::kRenameColumn:
         check_column_name(change.rename_column().new_name());
         tables_[table_id].former_column_names.insert(change.rename_column().name());
+        record_column_rename(tables_[table_id].column_histories, change.rename_column());
         break;
       case pb::TableChange::kDropColumn:
         tables_[table_id].former_column_names.insert(change.drop_column());
+        tables_[table_id].column_histories.erase(change.drop_column());
         break;
       case pb::TableChange::kSetSqlRules:
         if (update_enum_labels(table_id, change.set_sql_rules(), entry.position()))
@@ -100,7 +120,22 @@ bool ReusedNames::update_enum_labels(TableId table_id, const pb::SqlRules& rules
 
 std::map<std::string, uint64_t> ReusedNames::list_lost_names(TableId table_id) const {
   const auto table = tables_.find(table_id);
-  return table == tables_.end() ? std::map<std::string, uint64_t>() : table->second.lost_names;
+  if (table == tables_.end()) return {};
+  std::map<std::string, uint64_t> lost_names = table->second.lost_names;
+  uint64_t first_position = UINT64_MAX;
+  for (const std::string& name : table->second.history | std::views::reverse) {
+    if (const auto lost = lost_names.find(name); lost != lost_names.end())
+      first_position = std::min(first_position, lost->second);
+    if (first_position != UINT64_MAX) lost_names[name] = first_position;
+  }
+  return lost_names;
+}
+
+auto ReusedNames::list_former_column_names(TableId table_id) const
+    -> std::map<std::string, NameHistory> {
+  const auto table = tables_.find(table_id);
+  if (table == tables_.end()) return {};
+  return table->second.column_histories;
 }
 
 uint64_t ReusedNames::find_enum_rename_position(TableId table_id) const {

@@ -94,6 +94,41 @@ def test_handle_reads_its_snapshot_after_its_name_is_reused(owner, table, statem
         assert table.scan("speed", timestamp=snapshot.timestamp).read_all()[0].to_pylist() == [50]
 
 
+@pytest.mark.parametrize("method", ["upsert", "producer", "transaction", "scan"])
+@pytest.mark.parametrize(
+    "statements",
+    [
+        [
+            "ALTER TABLE t RENAME TO u",
+            "WRITE",
+            "ALTER TABLE u RENAME TO retired; ALTER TABLE next RENAME TO u",
+        ],
+        [
+            "ALTER TABLE t RENAME speed TO a",
+            "WRITE",
+            "ALTER TABLE t RENAME a TO retired; ALTER TABLE t RENAME spare TO a",
+        ],
+    ],
+    ids=["table", "column"],
+)
+def test_handle_fails_after_a_later_name_is_reused(owner, client, table, statements, method):
+    run_migration(owner, table, statements)
+    with pytest.raises(nyala.Error, match="open the table again"):
+        if method == "scan":
+            table.scan("speed").read_all()
+        else:
+            write_rows(client, table, method, ROW)
+
+
+def test_handle_survives_the_reuse_of_an_earlier_name(gateway_pair, owner):
+    owner.execute("ALTER TABLE t RENAME speed TO velocity; ALTER TABLE t RENAME TO u")
+    table = gateway_pair.open_table("u")
+    owner.execute("ALTER TABLE u RENAME velocity TO a; ALTER TABLE u RENAME TO v")
+    owner.execute("ALTER TABLE v ADD speed int; ALTER TABLE next RENAME TO t")
+    table.upsert({"id": [1], "velocity": [90]})
+    assert table.scan("velocity").read_all()[0].to_pylist() == [90]
+
+
 def test_native_table_can_take_a_former_name(gateway_pair, owner, client, table):
     owner.execute("ALTER TABLE t RENAME TO retired")
     new_table = client.create_table(f"{gateway_pair.name}.t", table.schema, primary_key="id")
@@ -114,6 +149,8 @@ def test_native_table_can_take_a_former_name(gateway_pair, owner, client, table)
         "ALTER TABLE t RENAME spare TO retired; ALTER TABLE t ADD spare int",
         "ALTER TABLE t RENAME TO u; CREATE TABLE t (a int); DROP TABLE t;"
         " ALTER TABLE u RENAME TO t",
+        "ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO t; CREATE TABLE u (a int)",
+        "ALTER TABLE t RENAME speed TO a; ALTER TABLE t RENAME a TO speed; ALTER TABLE t ADD a int",
     ],
 )
 def test_handle_survives_other_renames(owner, table, statement):
