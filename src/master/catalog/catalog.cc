@@ -656,6 +656,36 @@ void Catalog::reject_stale_writes(TableId table_id, uint64_t timestamp) {
   definition.set_min_write_version(get_schema_version(definition));
 }
 
+// A change to the same rules raises min_write_version, also on a master of 0.5.0.
+std::vector<pb::TableChange> Catalog::make_stale_write_rejections(
+    const pb::ChangeCatalogRequest& request) const {
+  // A staged table must get the schema version that the transaction's final request gives.
+  if (request.sql_payload().empty() && request.staged_change_indexes().empty()) return {};
+  // Only a request that fails after any other DDL cannot overwrite newer rules.
+  if (!request.has_expected_position() || request.expected_position() > get_version() ||
+      request.ignores_unrelated_entries()) {
+    return {};
+  }
+  pb::DdlEntry entry;
+  entry.set_position(get_version() + 1);
+  for (const pb::TableChange& change : request.changes())
+    *entry.add_changes()->mutable_change() = change;
+  std::vector<pb::TableChange> rejections;
+  for (const TableId table_id : ReusedNames(reused_names_).add_entry(entry)) {
+    const auto table = tables_.find(table_id);
+    if (table == tables_.end()) continue;
+    const pb::SqlRules* rules = &table->second.definition().sql_rules();
+    for (const pb::TableChange& change : request.changes()) {
+      if (change.table_id() == table_id.value && change.has_set_sql_rules())
+        rules = &change.set_sql_rules();
+    }
+    pb::TableChange& rejection = rejections.emplace_back();
+    rejection.set_table_id(table_id.value);
+    *rejection.mutable_set_sql_rules() = *rules;
+  }
+  return rejections;
+}
+
 Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& request) const {
   if (is_staging_request(request) &&
       (request.has_transaction_id() || !request.sql_payload().empty() ||

@@ -74,6 +74,10 @@ class Catalog {
   uint64_t get_definition_position() const { return definition_position_; }
   /// Returns the position of the last entry with an effective_timestamp, or 0.
   uint64_t get_stamped_position() const { return stamped_position_; }
+  /// Returns the changes that, appended to a gateway's `request`, have the effect of
+  /// ChangeTables::rejects_writes_to_reused_names before cluster version 6.
+  std::vector<pb::TableChange> make_stale_write_rejections(
+      const pb::ChangeCatalogRequest& request) const;
   /// Sets name_reuse_timestamp, lost_names, former_column_names and enum_rename_timestamp.
   void describe_name_changes(const pb::TableDefinition& table,
                              pb::GetTableResponse& response) const;

@@ -353,6 +353,10 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
       !checked) {
     return reply(std::unexpected(checked.error()));
   }
+  if (!change_tables.rejects_writes_to_reused_names()) {
+    for (pb::TableChange& change : replica_.get_catalog().make_stale_write_rejections(request))
+      *change_tables.mutable_request()->add_changes() = std::move(change);
+  }
   if (!follows_rename) return propose_change(std::move(entry), std::move(reply));
   // Unlike a drop, a rename does not tell the masters the time of the last write under the name.
   coordinator_.wait_until(

@@ -1,0 +1,44 @@
+"""Before an upgrade is finalized, a native handle writes to no retired table or column."""
+
+import nyala
+import pytest
+from compatibility.test_stored_cluster import create_stopped_cluster
+from sql.statements import try_statement
+
+pytestmark = pytest.mark.slow
+
+# Each element is a transaction. The handle writes before each, and must fail after the last.
+MIGRATIONS = [
+    ["ALTER TABLE t RENAME TO retired", "ALTER TABLE next RENAME TO t"],
+    ["ALTER TABLE t RENAME TO retired", "CREATE TABLE t (id int); INSERT INTO t VALUES (1)"],
+    ["ALTER TABLE t RENAME TO retired; ALTER TABLE next RENAME TO t"],
+    ["ALTER TABLE t RENAME speed TO retired", "ALTER TABLE t RENAME spare TO speed"],
+    ["ALTER TABLE t RENAME speed TO retired", "ALTER TABLE t ADD speed int CHECK (speed > 0)"],
+    [
+        "ALTER TABLE t RENAME speed TO retired",
+        "ALTER TABLE t ADD speed int; TRUNCATE t; INSERT INTO t VALUES (1)",
+    ],
+]
+
+
+def test_handle_fails_after_its_name_is_reused(network_namespace, create_cluster):
+    cluster = create_stopped_cluster(create_cluster, "0.5.0")
+    cluster.start_cluster()
+    session, client = cluster.open_connection(), nyala.connect(cluster.directory)
+    for index, migration in enumerate(MIGRATIONS):
+        session.execute(f"""
+            CREATE SCHEMA s{index}; SET search_path = s{index};
+            CREATE TABLE t (id int PRIMARY KEY, speed int, spare int, code varchar(3))
+                WITH (tablets = 1);
+            CREATE TABLE next (LIKE t INCLUDING ALL) WITH (tablets = 1)""")
+        table = client.open_table(f"s{index}.t")
+        for statement in migration:
+            table.upsert({"id": [1], "speed": [50]})
+            session.execute(statement)
+        with pytest.raises(nyala.Error, match="open the table again"):
+            table.upsert({"id": [2], "speed": [90]})
+        name = "retired" if "RENAME TO" in migration[0] else "t"
+        assert try_statement(session, f"SELECT id FROM {name}") == [(1,)]
+        # The table keeps its rules.
+        with pytest.raises(nyala.Error, match="code"):
+            client.open_table(f"s{index}.{name}").upsert({"id": [3], "code": ["long"]})
