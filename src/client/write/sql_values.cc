@@ -88,10 +88,9 @@ const ColumnSchema* find_ordered_guard(const Schema& schema, const Assignment& a
 /// So does a text that is only a guard.
 const ColumnSchema* find_stored_column(const Schema& schema, const WriteSpec& spec, size_t index) {
   if (index < schema.key_columns.size()) {
-    const bool may_insert =
-        spec.kind == OperationKind::kInsert || spec.kind == OperationKind::kUpsert;
     const ColumnSchema* column = schema.find_column(schema.key_columns[index]);
-    return may_insert || column->type.kind == TypeKind::kText ? column : nullptr;
+    return may_store_new_key(schema, spec) || column->type.kind == TypeKind::kText ? column
+                                                                                   : nullptr;
   }
   index -= schema.key_columns.size();
   if (index >= spec.assignments.size()) return nullptr;
@@ -133,6 +132,14 @@ NormalizedColumn normalize_sql_column(const SqlRules& rules, const Schema& schem
   const SqlType type = parse_sql_type(rule->type_name);
   if (!is_datetime || !type.modifier) return std::nullopt;
   return round_timestamps(values, *type.modifier, schema.is_key_column(column.id));
+}
+
+bool may_store_new_key(const Schema& schema, const WriteSpec& spec) {
+  if (spec.kind != OperationKind::kDelete) return spec.kind != OperationKind::kUpdate;
+  return std::ranges::any_of(spec.assignments, [&](const Assignment& assignment) {
+    return assignment.column == schema.version_column &&
+           assignment.update_action == UpdateAction::kSet;
+  });
 }
 
 Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, const WriteSpec& spec) {

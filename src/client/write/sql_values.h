@@ -24,6 +24,9 @@ std::expected<std::optional<Column>, SqlValueError> normalize_sql_column(const S
                                                                          const ColumnSchema& column,
                                                                          const Column& values);
 
+/// True if `spec` can store a key that has no row. A deletion with a version does, in a tombstone.
+bool may_store_new_key(const Schema& schema, const WriteSpec& spec);
+
 /// Rejects a guard that orders a type whose stored text has another order.
 Result<void> check_guard_types(const SqlRules& rules, const Schema& schema, const WriteSpec& spec);
 /// The same for a char(n) with a control character, which sorts before the padding that SQL

@@ -115,8 +115,7 @@ Result<WriteBatch> ArrowWriteConverter::convert_batch(const arrow::RecordBatch& 
         });
     // The key of an existing row may be one that an earlier version accepted.
     const bool is_lookup =
-        schema_.is_key_column(column.id) && !sql_type &&
-        (spec_.kind == OperationKind::kUpdate || spec_.kind == OperationKind::kDelete);
+        schema_.is_key_column(column.id) && !sql_type && !may_store_new_key(schema_, spec_);
     if (values && (!is_lookup || values->has_nulls()))
       values = make_storable(*std::move(values), schema_, column, rules);
     if (!values) {

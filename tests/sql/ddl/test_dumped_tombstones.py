@@ -2,8 +2,10 @@
 
 import subprocess
 import uuid
+from contextlib import suppress
 
 import nyala
+import pyarrow as pa
 import pytest
 from psycopg.conninfo import make_conninfo
 from sql.client_programs import run_program
@@ -151,3 +153,36 @@ def test_tombstones_need_not_satisfy_their_domains(cluster, session, schema_name
         ALTER DOMAIN truck_code DROP CONSTRAINT truck_code_check""")
     session.execute("INSERT INTO trucks VALUES (0, 'a', 1), (2, 'x', 1), (3, 'a', -1)")
     assert fetch_rows(session, "TABLE trucks") == [(1, "a  ", 1)]
+
+
+@pytest.mark.parametrize("in_transaction", [False, True])
+@pytest.mark.parametrize(
+    ("key_type", "key"),
+    [
+        ("date", pa.array([2**31 - 2], pa.date32())),
+        ("timestamp", pa.array([-(2**62)], pa.timestamp("us"))),
+        ("timestamptz", pa.array([-(2**62)], pa.timestamp("us", "UTC"))),
+        # A restore would round it to the key of the row.
+        ("timestamp(3)", pa.array([1], pa.timestamp("us"))),
+    ],
+    ids=["date", "timestamp", "timestamptz", "precision"],
+)
+def test_deletion_leaves_no_tombstone_of_an_invalid_key(
+    cluster, session, schema_name, tmp_path, key_type, key, in_transaction
+):
+    session.execute(f"""CREATE TABLE trips (id {key_type} PRIMARY KEY, version bigint NOT NULL)
+        WITH (version_column = version)""")
+    session.execute("INSERT INTO trips VALUES ('epoch', 1)")
+    client = nyala.connect(cluster.directory)
+    table = client.open_table(f"{schema_name}.trips")
+    table.delete({"id": key})
+    with suppress(nyala.Error):
+        if in_transaction:
+            with client.create_transaction() as transaction:
+                transaction.delete(table, {"id": key, "version": [2]})
+        else:
+            table.delete({"id": key, "version": [2]})
+    dsn, path = cluster.get_dsn(), tmp_path / "dump"
+    run_program("pg_dump", "-Fc", "-n", schema_name, "-f", path, dsn)
+    run_program("pg_restore", "--clean", "-d", dsn, path)
+    assert fetch_rows(session, "SELECT version FROM trips") == [(1,)]
