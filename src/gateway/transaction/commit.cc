@@ -293,7 +293,9 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
       // Marks change no row, so the statement has no effect whatever their outcome.
       if (has_only_marks && !result && result.error().code == ErrorCode::kOutcomeUnknown) {
         pg_call([] { CHECK_FOR_INTERRUPTS(); });
-        result.error().code = ErrorCode::kTimedOut;
+        result =
+            make_error(ErrorCode::kTimedOut,
+                       "the tablets did not confirm the row marks; the statement has no effect");
       }
       if (is_stale_route(result) && get_transaction().get_single_write() != nullptr)
         check_unapplied_ddl();

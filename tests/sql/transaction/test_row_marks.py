@@ -3,6 +3,7 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import psycopg
 import pytest
 from sql.paused_statement import PAUSE, run_with_pause
 from sql.statements import try_statement
@@ -280,3 +281,16 @@ def test_a_query_by_key_shows_the_commit_that_it_waited_for(sessions, open_sessi
         other_session.execute("COMMIT")
         assert rows.result() == [(2,)]
     assert try_statement(session, "COMMIT") == "COMMIT"
+
+
+def test_timeout_of_marks_reports_no_effect(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="256MiB")
+    session = cluster.open_connection()
+    session.execute(f"{CREATE_TABLE}; {RESET_TABLE}")
+    session.execute("SET nyala.commit_timeout = '3s'; BEGIN")
+    cluster.pause_nodes("tserver-0")
+    with pytest.raises(psycopg.Error) as raised:
+        session.execute(f"{INCREMENT} RETURNING value")
+    cluster.resume_nodes("tserver-0")
+    assert raised.value.sqlstate == "58000"
+    assert "entirely or not at all" not in str(raised.value)
