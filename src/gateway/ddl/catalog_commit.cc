@@ -279,12 +279,12 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
   Timestamp lock_time = locks.get_lock_time(relation_id, tablets.range, /*includes_views=*/true);
   if (lock_time != kMaxTimestamp && !is_replacing_removal(state_->request, change, relation_id)) {
     // Tablets that do not answer must be removable, and direct writers may pass a view's lock.
-    // A full server of 0.5.0 may be unable to vote, but that does not justify deleting a write that
-    // PostgreSQL would have stored elsewhere.
+    // They may be unable to vote, as may a full server of 0.5.0, but that does not justify deleting
+    // a write that PostgreSQL would have stored elsewhere.
     TableReservation& reservation = get_transaction().get_reservation();
     const bool is_checked =
         reservation.has_reserved(tablets) ||
-        (reservation.has_answered(tablets) && has_fallback_write_path(relation_id));
+        (reservation.has_table(tablets.table_id) && has_fallback_write_path(relation_id));
     lock_time = is_checked
                     ? locks.get_lock_time(relation_id, tablets.range, /*includes_views=*/false)
                     : kMaxTimestamp;

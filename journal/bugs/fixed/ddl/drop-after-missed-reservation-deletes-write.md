@@ -1,0 +1,14 @@
+# A drop whose reservation timed out deleted a write that another schema would have got
+
+**Found by** a tester, by reading [the same fix for full servers](unchecked-drop-deletes-write-for-other-schema.md).
+
+**Symptom.** A block dropped a table while its server was down. The server returned and acknowledged a write to that name, and the commit deleted the row.
+PostgreSQL makes the write wait, and then stores it in the table of that name in the next schema of its `search_path`.
+
+**Cause.** The commit looked at other schemas only if the tablets had answered the reservation.
+
+**Fix.** It does whenever the reservation was sent. [Two related cases](../../open/unreserved-drop-deletes-write.md) remain.
+
+**Cost.** While a table's tablets are unavailable, a block cannot drop it if another schema has its name. `DROP TABLE` outside a block still can.
+
+**Test.** `tests/sql/ddl/test_drop_during_outage.py`.
