@@ -19,4 +19,4 @@ That rejection extends a gateway's timeout, up to `lock_timeout`. An interrupted
 
 **Test.** `tests/sql/ddl/test_waiting_writers.py`, and `test_write_after_truncate_survives`, which no longer accepts `UNKNOWN`.
 
-A recorded history also had an unknown outcome for a native commit whose table was truncated while one server was paused. It was not traced, and has no test.
+A recorded history also had an unknown outcome for a native commit whose table was truncated while one server was paused. That [is still open](../../open/commit-beside-rewrite-is-unknown.md).
