@@ -29,6 +29,8 @@ struct AccessContext {
   /// Collects the dependencies of inlined functions.
   PlannerGlobal dependencies{.type = T_PlannerGlobal};
   int partition_count = 0;
+  /// The row types of the partitions that have dropped columns.
+  List* sparse_type_ids = NIL;
   /// A function that returns a set was not inlined.
   bool has_function_scan = false;
   /// The tables whose policies contain the current node.
@@ -105,10 +107,40 @@ void resolve_write(Query* query, Oid role_id) {
       get_partition_writer(table->relid, role_id);
 }
 
+bool has_dropped_column(Oid view_id) {
+  const Relation view = table_open(view_id, NoLock);
+  bool is_dropped = false;
+  for (int index = 0; index < RelationGetNumberOfAttributes(view); ++index)
+    is_dropped |= TupleDescAttr(RelationGetDescr(view), index)->attisdropped;
+  table_close(view, NoLock);
+  return is_dropped;
+}
+
+/// PostgreSQL expands the row of a view to ROW(...) with a NULL for each dropped column, and splits
+/// IS NOT NULL into a test of each argument. A conversion to its own type prevents the latter.
+Node* wrap_sparse_rows(Node* node, void* type_ids) {
+  if (node == nullptr) return nullptr;
+  if (IsA(node, Query)) {
+    return reinterpret_cast<Node*>(
+        query_tree_mutator(castNode(Query, node), wrap_sparse_rows, type_ids, QTW_DONT_COPY_QUERY));
+  }
+  Node* copy = expression_tree_mutator(node, wrap_sparse_rows, type_ids);
+  const bool is_row = IsA(node, RowExpr) || (IsA(node, Var) && castNode(Var, node)->varattno == 0);
+  if (!is_row || !list_member_oid(static_cast<List*>(type_ids), exprType(node))) return copy;
+  ConvertRowtypeExpr* conversion = makeNode(ConvertRowtypeExpr);
+  conversion->arg = reinterpret_cast<Expr*>(copy);
+  conversion->resulttype = exprType(node);
+  conversion->convertformat = COERCE_IMPLICIT_CAST;
+  conversion->location = -1;
+  return reinterpret_cast<Node*>(conversion);
+}
+
 void resolve_view(Query* query, RangeTblEntry* view, AccessContext& context) {
   const Oid table_id = find_partition_parent(view->relid);
   if (!OidIsValid(table_id)) return;
   ++context.partition_count;
+  if (has_dropped_column(view->relid))
+    context.sparse_type_ids = lappend_oid(context.sparse_type_ids, get_rel_type_id(view->relid));
   if (view->enrtuples == kResolvedPartitionMark) return;
   view->enrtuples = kResolvedPartitionMark;
   if (view->rtekind == RTE_SUBQUERY)
@@ -228,6 +260,8 @@ PlannedStmt* plan_partition_access(const PlannerCall& call, NextPlanner plan_nex
   AccessContext context{.call = &call};
   context.dependencies.boundParams = call.parameters;
   resolve_node(reinterpret_cast<Node*>(call.query), &context);
+  if (context.sparse_type_ids != NIL)
+    wrap_sparse_rows(reinterpret_cast<Node*>(call.query), context.sparse_type_ids);
   PlannedStmt* planned = plan_next(call);
   if (context.has_function_scan) check_resolved_partitions(planned);
   if (context.partition_count == 0) return planned;

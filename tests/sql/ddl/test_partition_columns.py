@@ -102,3 +102,50 @@ def test_statements_on_a_partition_equal_those_on_its_table(gateway_pair, comman
                     results[name].append(sorted(map(bytes, copy)))
         assert results["north"] == results["trucks"]
         assert try_statement(session, "INSERT INTO north (id) VALUES (100)") == "23514"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "SELECT id FROM north WHERE north IS NOT NULL",
+        "SELECT id FROM north WHERE is_complete(north)",
+        "SELECT id FROM list_north() n WHERE n IS NOT NULL",
+        "SELECT (n).id FROM (SELECT north AS n FROM north GROUP BY north) s WHERE n IS NOT NULL",
+        "SELECT id FROM trucks t WHERE EXISTS (SELECT FROM north n WHERE id = t.id AND n NOTNULL)",
+        "SELECT id FROM trucks t LEFT JOIN north USING (id) WHERE north IS NOT NULL",
+        "DELETE FROM north WHERE north IS NOT NULL RETURNING id",
+        "WITH d AS (DELETE FROM north RETURNING id, north NOTNULL AS c) SELECT id FROM d WHERE c",
+        "INSERT INTO north TABLE north ON CONFLICT (id) DO UPDATE SET speed = 0"
+        " WHERE excluded IS NOT NULL RETURNING id",
+        "MERGE INTO north USING trucks t ON north.id = t.id"
+        " WHEN MATCHED AND north IS NOT NULL THEN DELETE RETURNING north.id",
+    ],
+)
+def test_null_test_of_a_row_ignores_a_dropped_column(session, statement):
+    execute_statements(
+        session,
+        TRUCKS_SQL,
+        "INSERT INTO trucks (id) VALUES (2)",
+        "ALTER TABLE trucks DROP legacy",
+        "CREATE FUNCTION is_complete(north) RETURNS bool LANGUAGE sql RETURN $1 IS NOT NULL",
+        "CREATE FUNCTION list_north() RETURNS SETOF north STABLE LANGUAGE sql AS 'TABLE north'",
+    )
+    assert try_statement(session, statement) == [(1,)]
+
+
+@pytest.mark.parametrize("target", ["trucks", "north"])
+@pytest.mark.parametrize(
+    ("key", "clause"),
+    [(1, "MATCHED THEN UPDATE SET speed = 2"), (2, "NOT MATCHED THEN INSERT (speed) VALUES (2)")],
+)
+def test_stored_merge_rejects_a_converted_column(session, target, key, clause):
+    execute_statements(
+        session,
+        TRUCKS_SQL,
+        "ALTER TABLE trucks DROP weight, ALTER id SET DEFAULT 2",
+        f"CREATE PROCEDURE set_speed() BEGIN ATOMIC MERGE INTO {target}"
+        f" USING (SELECT {key} AS key) source ON id = key WHEN {clause}; END",
+        "ALTER TABLE trucks ALTER speed TYPE float8",
+    )
+    assert try_statement(session, "CALL set_speed()") == "42804"
+    assert try_statement(session, "SELECT speed FROM trucks") == [(80,)]

@@ -134,6 +134,24 @@ void check_write_statement(const Query* query) {
   }
 }
 
+/// A stored MERGE does not depend on its target columns, so their types may have changed since it
+/// was parsed. PostgreSQL checks that in its own write node.
+void check_merge_types(const Query* query, Relation relation) {
+  foreach_node(MergeAction, action, query->mergeActionList) {
+    foreach_node(TargetEntry, entry, action->targetList) {
+      if (entry->resjunk) continue;
+      const FormData_pg_attribute& column =
+          *TupleDescAttr(RelationGetDescr(relation), entry->resno - 1);
+      const Oid type_id = exprType(reinterpret_cast<Node*>(entry->expr));
+      if (column.attisdropped || type_id == column.atttypid) continue;
+      ereport(ERROR, errcode(ERRCODE_DATATYPE_MISMATCH),
+              errmsg("table row type and query-specified row type do not match"),
+              errdetail("Table has type %s at ordinal position %d, but query expects %s.",
+                        format_type_be(column.atttypid), entry->resno, format_type_be(type_id)));
+    }
+  }
+}
+
 void check_row_locks(const PlannedStmt* planned) {
   foreach_node(PlanRowMark, mark, planned->rowMarks) {
     if (mark->strength != LCS_NONE &&
@@ -274,6 +292,7 @@ PlannedStmt* plan_parts(const PlannerCall& call, const List* parts, NextPlanner 
   foreach_ptr(StatementPart, part, parts) {
     part->partition_checks = extract_partition_checks(part->query);
     check_write_statement(part->query);
+    check_merge_types(part->query, part->relation);
     check_writable_relation(part->relation);
     if (part->query->commandType == CMD_INSERT && part->query->onConflict == nullptr)
       check_replacing_insert(part->relation, part->query->rteperminfos);
