@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <ranges>
 #include <span>
 
 #include "gateway/catalog/relation_table.h"
@@ -15,10 +16,11 @@
 extern "C" {
 #include <catalog/objectaddress.h>
 #include <catalog/pg_namespace_d.h>
-#include <catalog/pg_proc_d.h>
+#include <catalog/pg_proc.h>
 #include <rewrite/rowsecurity.h>
 #include <storage/proc.h>
 #include <storage/procsignal.h>
+#include <storage/sinval.h>
 #include <utils/acl.h>
 #include <utils/inval.h>
 #include <utils/rls.h>
@@ -119,6 +121,35 @@ std::vector<bool> list_applied_policies(Oid relation_id, Oid role_id) {
   return is_applied;
 }
 
+/// Returns what decides the result of a call by `role_id`, or nothing if the role cannot call it.
+std::string serialize_function(Oid function_id, Oid role_id) {
+  const HeapTuple tuple = pg_call([&]() -> HeapTuple {
+    bool is_missing = false;
+    if (object_aclcheck_ext(ProcedureRelationId, function_id, role_id, ACL_EXECUTE, &is_missing) !=
+        ACLCHECK_OK) {
+      return nullptr;
+    }
+    return SearchSysCacheCopy1(PROCOID, ObjectIdGetDatum(function_id));
+  });
+  if (tuple == nullptr) return {};
+  std::string definition(static_cast<const char*>(GETSTRUCT(tuple)),
+                         offsetof(FormData_pg_proc, proargtypes));
+  for (const AttrNumber number : {Anum_pg_proc_proargdefaults, Anum_pg_proc_prosrc,
+                                  Anum_pg_proc_prosqlbody, Anum_pg_proc_proconfig}) {
+    varlena* value = pg_call([&] {
+      bool is_null = false;
+      const Datum stored = SysCacheGetAttr(PROCOID, tuple, number, &is_null);
+      return is_null ? nullptr : PG_DETOAST_DATUM_COPY(stored);
+    });
+    definition += value != nullptr ? '1' : '0';
+    if (value == nullptr) continue;
+    definition.append(reinterpret_cast<const char*>(value), VARSIZE(value));
+    pfree(value);
+  }
+  heap_freetuple(tuple);
+  return definition;
+}
+
 bool can_use_schema(Oid schema_id, Oid role_id) {
   bool is_missing = false;
   return pg_call([&] {
@@ -163,6 +194,11 @@ void announce_catalog_change() {
   }
 }
 
+void follow_announced_changes(absl::FunctionRef<void()> run_statement) {
+  run_statement();
+  if (catchupInterruptPending && IsTransactionState()) AcceptInvalidationMessages();
+}
+
 void remove_revoked_functions() {
   for (const auto& function : get_invalidations().revoked_functions)
     get_view().used_functions.erase(function);
@@ -179,12 +215,36 @@ CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List*
     applied_policies_.push_back(
         list_applied_policies(permission->relid, get_checked_role(*permission, user_id_)));
   }
-  if (version.invalidation_count != get_view().version.invalidation_count)
-    applied_policies_.clear();
-  if (planned == nullptr) return;
-  foreach_node(PlanInvalItem, item, planned->invalItems) {
+  foreach_node(PlanInvalItem, item, planned != nullptr ? planned->invalItems : NIL) {
     if (item->cacheId >= 0) objects_.emplace_back(item->cacheId, item->hashValue);
   }
+  const auto is_enforced = [](const auto& policies) { return !policies.empty() && policies[0]; };
+  if (!objects_.empty() && std::ranges::any_of(applied_policies_, is_enforced))
+    record_function_definitions();
+  if (version.invalidation_count != get_view().version.invalidation_count) {
+    applied_policies_.clear();
+    functions_.clear();
+  }
+}
+
+void CatalogUse::record_function_definitions() {
+  for (const Oid function_id : get_view().used_functions | std::views::keys) {
+    const uint32_t hash_value =
+        pg_call([&] { return GetSysCacheHashValue1(PROCOID, ObjectIdGetDatum(function_id)); });
+    if (std::ranges::contains(objects_, std::pair<int, uint32_t>(PROCOID, hash_value)))
+      functions_.push_back({hash_value, function_id, serialize_function(function_id, user_id_)});
+  }
+}
+
+// A grant to another role invalidates a function too, as does any overflow of the queue.
+bool CatalogUse::has_redefined_function() const {
+  return std::ranges::any_of(objects_, [&](const auto& object) {
+    if (object.first != PROCOID || !is_invalidated(version_, PROCOID, object.second)) return false;
+    const auto known =
+        std::ranges::find(functions_, object.second, &FunctionDefinition::hash_value);
+    return known == functions_.end() ||
+           known->definition != serialize_function(known->function_id, user_id_);
+  });
 }
 
 bool CatalogUse::revalidate_objects(bool checks_only_plan) {
@@ -214,7 +274,7 @@ void CatalogUse::check_access() const {
     const Oid role_id = get_checked_role(*permission, user_id_);
     const std::vector<bool> policies = list_applied_policies(relation_id, role_id);
     if (policies.empty() || !policies.front()) continue;
-    if (has_changed_objects() ||
+    if (has_redefined_function() ||
         (applied_policies_.empty()
              ? is_role_invalidated(version_, role_id)
              : policies != applied_policies_[foreach_current_index(permission)])) {

@@ -2,7 +2,10 @@
 // functions, types and the attributes of roles. Requires C++ mode.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <cstdint>
+#include <string>
 #include <utility>
 #include <vector>
 
@@ -30,6 +33,9 @@ CatalogVersion refresh_catalog_version();
 /// Makes each backend in a transaction update its view before it takes its client's next message.
 /// PostgreSQL does so only with a new lock, and would run a cached plan. Raises no error.
 void announce_catalog_change();
+/// A hook step that does so after a statement, since the next may belong to the same message or be
+/// buffered. Requires PostgreSQL mode.
+void follow_announced_changes(absl::FunctionRef<void()> run_statement);
 /// Call it when a transaction ends. Raises no error.
 void remove_revoked_functions();
 
@@ -52,7 +58,15 @@ class CatalogUse {
   void copy_permissions(MemoryContext context);
 
  private:
+  struct FunctionDefinition {
+    uint32_t hash_value = 0;
+    Oid function_id = InvalidOid;
+    std::string definition;
+  };
+
+  void record_function_definitions();
   bool has_changed_objects() const;
+  bool has_redefined_function() const;
   bool has_permissions() const;
   bool has_privileges(const RTEPermissionInfo& permission) const;
 
@@ -66,6 +80,8 @@ class CatalogUse {
   std::vector<std::vector<bool>> applied_policies_;
   /// The cache ID and hash value of each function and type.
   std::vector<std::pair<int, uint32_t>> objects_;
+  /// Of those functions, if row security applies. It is empty unless known for `version_`.
+  std::vector<FunctionDefinition> functions_;
 };
 
 }  // namespace nyala

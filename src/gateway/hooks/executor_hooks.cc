@@ -1,5 +1,6 @@
 // The hooks through which SELECT, INSERT, UPDATE, DELETE and MERGE are executed.
 #include "gateway/catalog/catalog_check.h"
+#include "gateway/catalog/catalog_use.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
@@ -64,6 +65,8 @@ void dispatch_executor_run(QueryDesc* query, ScanDirection direction, uint64 row
   const ExecutorRunCall call{query, direction, row_limit};
   admit_statement();
   run_steps<
+      // It follows every wait of the later steps.
+      follow_announced_changes,
       // The portal may be older than those statements.
       resolve_before_run,
       // The replay of DDL can cancel any later step, including a commit and the wait for a retry.

@@ -1,5 +1,6 @@
 // The hook for every statement other than SELECT, INSERT, UPDATE and DELETE.
 #include "gateway/catalog/catalog_check.h"
+#include "gateway/catalog/catalog_use.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/ddl/statement/ddl_statement.h"
@@ -43,6 +44,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
                          parameters, environment,  destination,       completion};
   admit_statement();
   run_steps<
+      // It follows every wait of the later steps.
+      follow_announced_changes,
       // The earlier statements of a pipeline precede every step.
       resolve_before_utility,
       // The replay of DDL can cancel any later step, including a commit and the wait for a retry.

@@ -91,3 +91,37 @@ def test_open_cursor_outlives_a_revocation(gateway_pair):
     reader.execute("BEGIN; DECLARE rows CURSOR FOR TABLE tariffs")
     change_and_insert(gateway_pair, CASES["privilege"][1])
     assert try_statement(reader, "FETCH ALL rows") == [(0,)]
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        "GRANT EXECUTE ON FUNCTION is_visible TO pg_monitor",
+        # This overflows the queue of invalidations, so the reader discards all its caches.
+        """DO $$ BEGIN FOR i IN 1..300 LOOP
+            CREATE TEMPORARY TABLE scratch (a int PRIMARY KEY, b text); DROP TABLE scratch;
+        END LOOP; END $$""",
+    ],
+    ids=["grant", "temporary_tables"],
+)
+def test_unchanged_policy_function_fails_no_statement(gateway_pair, change):
+    create_tariffs(gateway_pair, CASES["function"][0])
+    assert sorted(run_delayed_query(gateway_pair, change, "TABLE tariffs")) == [(-1,), (0,), (1,)]
+
+
+def test_prepared_statement_after_a_slow_one_of_its_message(gateway_pair):
+    setup, restriction = CASES["membership"]
+    create_tariffs(gateway_pair, setup)
+    holder, reader = gateway_pair.open_session(0), gateway_pair.open_role_session(0)
+    key = fetch_value(reader, "SELECT pg_backend_pid()")
+    holder.execute(f"SELECT pg_advisory_lock({key})")
+    reader.execute("""BEGIN; PREPARE count_rows AS
+        SELECT set_config('a.count', count(*)::text, true) FROM tariffs; EXECUTE count_rows""")
+    result = gateway_pair.start_statement(
+        reader, f"SELECT FROM pg_advisory_lock({key}); EXECUTE count_rows"
+    )
+    wait_until(lambda: fetch_value(holder, f"SELECT pg_blocking_pids({key})"))
+    change_and_insert(gateway_pair, restriction)
+    holder.execute(f"SELECT pg_advisory_unlock({key})")
+    result.result()
+    assert fetch_value(reader, "SHOW a.count") == "0"
