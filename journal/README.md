@@ -157,12 +157,15 @@ of its time; [the manual](../docs/README.md) describes the present product.
 
 ## Open bugs
 
+- [The check of access races with changes of roles](bugs/open/access-check-has-races.md)
 - [A statement of 0.3.0's DDL log with a backslash replays with another value](bugs/open/backslash-replays-with-other-value.md)
 - [A change scan misses the rows that the reader's own settings have hidden or shown](bugs/open/change-scan-ignores-reader-settings.md)
+- [A native commit beside a rewrite can have an unknown outcome (open)](bugs/open/commit-beside-rewrite-is-unknown.md)
 - [A plain insert counts a row that a concurrent higher version then outdates](bugs/open/count-precedes-higher-version.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
+- [A dump can have a range without its partition (open)](bugs/open/dump-has-later-range.md)
 - [Kafka positions from a dump are accepted for an earlier table (narrowed)](bugs/open/dumped-positions-accept-earlier-table.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
@@ -180,17 +183,22 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A table serves without a missed range on unknown servers](bugs/open/missed-range-on-unknown-servers.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
+- [A native scan of an unpopulated materialized view returns no rows (open)](bugs/open/native-scan-of-unpopulated-view.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
+- [With tablet servers of 0.5.0, a native write beside a reload has an unknown outcome (open)](bugs/open/reload-fails-writes-on-old-tablet-servers.md)
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [Before finalization, a restart forgets the encodings of keys](bugs/open/restart-forgets-key-encodings.md)
+- [A table without a key that is restored alone declares its range column NOT NULL (open)](bugs/open/restored-range-column-is-not-null.md)
+- [Before the finalization, a handle can miss the reuse of its name (open)](bugs/open/reused-names-before-finalization.md)
 - [Rows outside a row filter remain after their schema was published for a while](bugs/open/suspended-row-filter-leaves-rows.md)
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
 - [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
+- [A drop without a reservation deletes a write that PostgreSQL would store elsewhere (open)](bugs/open/unreserved-drop-deletes-write.md)
 - [An error that only Nyala raises undoes a backward `setval` (open)](bugs/open/unsupported-statement-undoes-backward-setval.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write ignores another block's upsert that has returned](bugs/open/write-ignores-returned-upsert.md)
