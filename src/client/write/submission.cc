@@ -15,10 +15,21 @@ constexpr size_t kMaxSubmissionRowCount = size_t{1} << 31;
 /// The size that splitting assumes for a value, in addition to any text or binary data.
 constexpr size_t kNominalValueBytes = 8;
 
-size_t get_nominal_size(std::span<const WriteBatch> batches) {
+/// Omits the parameters of add_char_guard_program, so that a producer's sequence has the same parts
+/// as in release 0.5.0.
+std::span<const Column> get_measured_columns(const Table& table, const WriteBatch& batch) {
+  const WriteSpec& spec = batch.spec;
+  const std::span<const Column> columns = batch.rows.columns;
+  const bool has_guard_parameters =
+      !spec.parameter_types.empty() &&
+      spec.program == make_char_guard_program(table.sql_rules, table.schema, spec);
+  return columns.first(columns.size() - (has_guard_parameters ? spec.parameter_types.size() : 0));
+}
+
+size_t get_nominal_size(const Table& table, std::span<const WriteBatch> batches) {
   size_t size_bytes = 0;
   for (const WriteBatch& batch : batches) {
-    for (const Column& column : batch.rows.columns) {
+    for (const Column& column : get_measured_columns(table, batch)) {
       size_bytes += batch.rows.row_count * kNominalValueBytes + column.get_byte_data().size();
     }
   }
@@ -172,10 +183,10 @@ Result<void> SubmissionEncoder::encode_batches(std::span<const WriteBatch> batch
   }
   RETURN_IF_ERROR(route_rows(routes));
   group_rows(routes, submission.row_indexes);
-  const size_t nominal_size = get_nominal_size(batches);
+  const size_t nominal_size = get_nominal_size(*routes.table, batches);
   part_by_row_.clear();
   if (nominal_size > max_write_bytes) {
-    measure_rows(batches);
+    measure_rows(*routes.table, batches);
     RETURN_IF_ERROR(assign_parts(routes, max_write_bytes, is_restartable));
   }
 
@@ -249,13 +260,14 @@ void SubmissionEncoder::group_rows(const TableRoutes& routes, std::vector<uint32
   for (const uint32_t tablet : used_tablets_) tablet_cursors_[tablet] = 0;
 }
 
-void SubmissionEncoder::measure_rows(std::span<const WriteBatch> batches) {
+void SubmissionEncoder::measure_rows(const Table& table, std::span<const WriteBatch> batches) {
   row_sizes_.clear();
   for (const WriteBatch& batch : batches) {
     const size_t offset = row_sizes_.size();
+    const std::span<const Column> columns = get_measured_columns(table, batch);
     row_sizes_.resize(offset + batch.rows.row_count,
-                      static_cast<uint32_t>(batch.rows.columns.size() * kNominalValueBytes));
-    for (const Column& column : batch.rows.columns) {
+                      static_cast<uint32_t>(columns.size() * kNominalValueBytes));
+    for (const Column& column : columns) {
       uint64_t previous_end = 0;
       for (size_t row = 0; const uint64_t end : column.get_end_offsets()) {
         row_sizes_[offset + row++] += static_cast<uint32_t>(end - std::exchange(previous_end, end));

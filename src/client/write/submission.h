@@ -128,7 +128,7 @@ class SubmissionEncoder {
  private:
   Result<void> route_rows(const TableRoutes& routes);
   void group_rows(const TableRoutes& routes, std::vector<uint32_t>& row_indexes);
-  void measure_rows(std::span<const WriteBatch> batches);
+  void measure_rows(const Table& table, std::span<const WriteBatch> batches);
   /// Requires measure_rows.
   Result<void> assign_parts(const TableRoutes& routes, size_t max_write_bytes, bool is_restartable);
   void encode_rows(std::span<const uint32_t> rows, std::string& output);

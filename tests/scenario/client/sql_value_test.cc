@@ -94,6 +94,25 @@ TEST_F(SqlValueTest, a_char_guard_that_sets_nothing_ignores_the_padding) {
   EXPECT_EQ(delete_row("OSL\t "), RowOutcome::kSkipped);
 }
 
+TEST_F(SqlValueTest, the_program_of_a_char_guard_does_not_change_the_parts_of_a_sequence) {
+  client_options_.max_tablet_write_bytes = 200;
+  create_text_table("character(5)");
+  const Assignment guard{kCountColumn, UpdateAction::kSet, true, VersionGuard::kGreater};
+  const std::vector batches(40,
+                            WriteBatch{{OperationKind::kUpsert, {guard}}, make_rows("OSL  ", 2)});
+  // This client's routes lack the SQL types, so it adds no program, like release 0.5.0.
+  session_ = client_->create_session({7});
+  const WriteResult result = write_batches(batches, {.sequence = 1});
+  ASSERT_EQ(result.outcomes.at(0), RowOutcome::kInserted);
+
+  Client new_client(cluster_->create_client_environment("new_client"), client_options_);
+  const auto session = new_client.create_session({7});
+  const WriteResult resend = check_ok(run_operation<WriteResult>([&](auto on_result) {
+    check_ok(session->submit_write(table_, batches, {.sequence = 1}, on_result));
+  }));
+  EXPECT_EQ(resend.outcomes, result.outcomes) << format_as(resend.error.value_or(Error{}));
+}
+
 TEST_F(SqlValueTest, an_enum_value_is_found_by_its_current_label) {
   create_text_table("enum", {{"moving", "driving"}, {"driving", "idle"}});
   insert_stored_text("driving");
