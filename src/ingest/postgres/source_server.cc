@@ -80,7 +80,8 @@ Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connecti
                                                     const std::string& publication_name,
                                                     const std::set<uint32_t>& table_oids) {
   // A change of the publication's options holds no lock, but sets xmax of the visible catalog row.
-  // The snapshot provides the epoch of that ID, which can be a subtransaction's.
+  // The snapshot provides the epoch of that ID, which can be a subtransaction's. The bounds on its
+  // age exclude 0, and a multixact ID that pg_xact_status would reject.
   constexpr std::string_view kCondition = R"sql(
     entry.relation = ANY ('{{{}}}')
       AND entry.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
@@ -92,7 +93,7 @@ Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connecti
       WHERE CASE WHEN pubname <> {} THEN false
         WHEN publication.oid IN (SELECT objid FROM entry WHERE classid = 'pg_publication'::regclass)
           THEN true
-        WHEN publication.xmax <> '0' THEN 'in progress' = pg_xact_status(
+        WHEN age(publication.xmax) BETWEEN 1 AND 2147483646 THEN 'in progress' = pg_xact_status(
           (id_limit::text::int8 + age(id_limit::xid) - age(publication.xmax))::text::xid8)
       END))sql";
   return list_lock_holders(connection, fmt::format(kCondition, fmt::join(table_oids, ","),

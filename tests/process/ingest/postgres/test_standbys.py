@@ -173,6 +173,21 @@ def test_commit_after_a_rolled_back_publication_change_waits_for_the_stream(
             assert target.execute("SELECT count(*) FROM other").fetchone() == (row_count,)
 
 
+def test_stream_continues_after_row_locks_on_its_publication(primary, primary_replication):
+    replication = primary_replication
+    replication.run_on_source(PRICES)
+    process = replication.start_following()
+    require_synchronous_standby(primary, replication)
+    # These locks leave a multixact ID in xmax.
+    replication.run_on_source(
+        "BEGIN; TABLE pg_publication FOR SHARE; SAVEPOINT s; TABLE pg_publication FOR UPDATE;"
+        " ROLLBACK"
+    )
+    replication.run_on_source("SET synchronous_commit = local", "INSERT INTO other VALUES (1)")
+    process.wait_until(lambda: replication.run_on_target("TABLE other"))
+    replication.assert_replicated(process, "other")
+
+
 def test_only_synchronous_standby_completes_its_first_copy(primary, primary_replication):
     replication = primary_replication
     replication.run_on_source(DEFINITIONS, "ALTER TABLE totals ADD id int PRIMARY KEY DEFAULT 1")
