@@ -65,8 +65,10 @@ Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_
     return {};
   } else {
     row_.start_row(OperationKind::kDelete);
-    // The JSON format also has the tombstones of Debezium's ExtractNewRecordState.
-    if (row_.get_schema().version_column) traits.omits_deletion_versions = true;
+    // The JSON format also has the tombstones of Debezium's ExtractNewRecordState, whose keys are
+    // objects.
+    const bool may_be_debezium = is_debezium || message.get_key().value_or("").starts_with('{');
+    if (may_be_debezium && row_.get_schema().version_column) traits.omits_deletion_versions = true;
   }
   if (const Result<void> decoded = decode_key(message.get_key()); !decoded)
     return add_context(decoded.error(), "the value lacks a key column, and in the message's key");

@@ -6,7 +6,7 @@
 
 **Cause.** The repeated tombstone deletes the newer row and keeps its version. Only in the format `debezium` did a tombstone let later writes replace one of their own version.
 
-**Fix.** It does in both formats. That transform's messages have no sign of their producer by default, so no narrower rule covers them.
+**Fix.** It does in both formats. In the JSON format, that [needs an object as the message's key](one-tombstone-restores-all-deleted-rows.md), as Debezium writes it.
 
 **Cost.** A copy of a key's last write that arrives alone after its tombstone now [restores the row](../../open/late-copy-restores-deleted-row.md). A lost row is worse, and a producer that resumes from a checkpoint repeats in order.
 

@@ -48,10 +48,22 @@ def test_replayed_tombstone_and_upsert_keep_the_row(cluster, create_stream):
     stream = create_stream(
         cluster, "(id int PRIMARY KEY, version int NOT NULL) WITH (version_column = version)"
     )
-    replayed_messages = [("1", None), ("1", {"version": 6})]
+    replayed_messages = [({"id": 1}, None), ({"id": 1}, {"version": 6})]
     late_messages = [("2", {"version": 5}), ("2", None), ("2", {"version": 4})]
     stream.ingest_messages([("1", {"version": 5}), *replayed_messages * 2, *late_messages])
     assert stream.list_rows() == [(1, 6)]
+    assert stream.list_dead_letters() == []
+
+
+def test_tombstone_with_a_text_key_lets_no_late_copy_restore_a_row(cluster, create_stream):
+    stream = create_stream(
+        cluster, "(id int PRIMARY KEY, version int NOT NULL) WITH (version_column = version)"
+    )
+    stream.run_sql("INSERT INTO $table VALUES (3, 6); DELETE FROM $table")
+    writes = [(key, {"version": 6}) for key in "123"]
+    deletions = [("1", None), ("2", {"version": 6, "__deleted": True})]
+    stream.ingest_messages([*writes[:2], *deletions, *writes])
+    assert stream.list_rows() == []
     assert stream.list_dead_letters() == []
 
 
