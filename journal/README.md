@@ -179,9 +179,11 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [Limits of table locks between gateways (open)](bugs/open/limits-of-table-locks.md)
 - [Files that a split has linked count several times](bugs/open/linked-files-count-twice.md)
+- [A local commit applies as a waiting change of the publication has filtered it](bugs/open/local-commit-behind-publication-change.md)
 - [Long scans and reads at a chosen timestamp bypass admission (open)](bugs/open/long-scans-bypass-admission.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A table serves without a missed range on unknown servers](bugs/open/missed-range-on-unknown-servers.md)
+- [Missed tablets that lose their majority cannot be recovered](bugs/open/missed-tablets-without-majority.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [A native scan of an unpopulated materialized view returns no rows (open)](bugs/open/native-scan-of-unpopulated-view.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)

@@ -117,6 +117,21 @@ Every deleted or modified line of a test was read. Of the deleted expected failu
 
 Still weak: `test_write_that_stops_waiting_has_no_effect` passes if the write does not wait at all. `test_backup_completes_beside_frequent_truncations` is an expected failure that may pass.
 
+## After 6edab513
+
+A helper who wrote none of these changes read them, and ran the tests of the first four on a loaded machine.
+
+| Change | Verdict |
+|---|---|
+| 45a8fd32 extends three tests of table locks | Stricter. Every former case and assertion remains or is implied, and all rows are compared. `hold_truncation` still accepts 40001 |
+| 96fdced4 forces the schedules of four expected failures | Right: the old ones could pass under load. Each still requires the same outcome. The write's commit timeout grew from 6 s to 10 s, but the reload now lasts up to 30 s instead of 10 s. Each failed as expected in one run |
+| 1157f32e forces the order in `test_delayed_commands.py` | Stricter: both writes must succeed, and the table must be empty. Without the server's check it failed in 3 of 3 runs. Its proxy matches the wire format, so a change of that causes a timeout, not a false pass |
+| 8d9f7f25 replaces the expected failure of a drop on a full disk by a scenario | Right: the old one could not fail the suite, and no longer showed its bug. The new one is strict and has a control. No test on real processes shows that bug now |
+| 57366458 inserts a quarter of the unordered keys under a sanitizer | Acceptable. It injects no fault, and the release build keeps all rows and assertions. Whether a quarter still needs several passes of the dry run under a sanitizer was not checked |
+
+That helper then gave JSON objects as keys to `test_replayed_tombstone_and_upsert_keep_the_row` and to the expected failure of a late copy, because [only those now count](../bugs/fixed/ingest/one-tombstone-restores-all-deleted-rows.md).
+The replay with text keys became a strict expected failure. Nobody else has checked that change.
+
 ## Untraced seeds
 
 | Seeds | Result |

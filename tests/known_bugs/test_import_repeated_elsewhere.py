@@ -46,3 +46,18 @@ def test_import_is_repeated_after_a_rename_and_a_rewrite_before_finalization(
     assert_equal(
         (0,), session.execute("SELECT count(*) - count(DISTINCT id) FROM renamed").fetchone()
     )
+
+
+@pytest.mark.slow
+@deterministic_bug
+def test_import_is_repeated_after_it_overlapped_another(create_cluster, tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    arguments = leave_unfinished_import(cluster, session, tmp_path)
+    # A run gets index 1 if another one has index 0, and that one's success removes its record.
+    (record_path,) = tmp_path.glob("nyala/imports/*")
+    record_path.rename(record_path.with_suffix(".1"))
+    cluster.run_command(*arguments, check=False)
+    query = "SELECT count(*) - count(DISTINCT id) FROM imported"
+    assert_equal((0,), session.execute(query).fetchone())

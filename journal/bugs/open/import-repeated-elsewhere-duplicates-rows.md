@@ -21,3 +21,9 @@
 
 Before cluster version 6, a repetition [recognizes its table](../fixed/import-export/import-misses-rewrite-before-finalization.md) by the ID or by the name. After both a rename and a rewrite it has neither, and adds the rows again.
 Taking the record of any dropped table would reject an import of the same files into an unrelated one. The same test file shows it.
+
+## A run that began beside another
+
+Found by the independent check of [the fix for suspended runs](../fixed/import-export/import-beside-suspended-run-duplicates-rows.md). A non-atomic run that begins beside an atomic import of the same files gets the record with index 1.
+Once that import has succeeded, a repetition creates record 0 and examines no other. So it adds the rows again, whether the run was killed or suspended.
+`ImportRecord::open_record` would have to list all records of the import first. That was not attempted. The same test file shows it.
