@@ -152,7 +152,23 @@ class RecoveryPlanner {
     if (survivor == nullptr) return plan_parent_restart(tablet, entry);
     entry.set_survivor_address(load_.get_server(survivor->server_id).record->address());
     abandon_failed_voters(tablet);
-    plan_restart(tablet, *survivor);
+    if (!is_restart_running(tablet, *survivor)) plan_restart(tablet, *survivor);
+  }
+
+  /// True if `survivor` has been restarted, and has yet to report its leadership. The fence of
+  /// another restart would stop it.
+  bool is_restart_running(const pb::TabletRecord& tablet, const ReplicaView& survivor) const {
+    const TabletId tablet_id{tablet.tablet_id()};
+    const uint64_t fence_epoch = get_tablet_fence(catalog_.get_fence(), tablet_id).recovery_epoch();
+    const uint64_t survivor_epoch = get_recovery_epoch(survivor.last_term);
+    if (fence_epoch == 0 || survivor_epoch < fence_epoch ||
+        survivor_epoch <= tablet.recovery_epoch()) {
+      return false;
+    }
+    // It reports the earlier membership until it has committed the one without the other voters.
+    const auto& members = view_.get_tablet(tablet_id).newest_membership.members();
+    return !survivor.is_membership_latest ||
+           (members.size() == 1 && members[0].server_id() == survivor.server_id.value);
   }
 
   bool is_creating_successor(const ServerLoad& server, const pb::TabletRecord& successor) const {

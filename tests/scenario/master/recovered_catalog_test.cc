@@ -611,6 +611,23 @@ TEST_F(RecoveredCatalogTest, no_replica_is_deleted_after_a_missed_recovery_of_it
   EXPECT_EQ(count_rows(open_table("events")), 100);
 }
 
+TEST_F(RecoveredCatalogTest, a_repeated_request_does_not_fence_a_restarted_tablet) {
+  start_cluster(3, 3);
+  const TableHandle table = create_table("events", 2);
+  check_ok(insert_rows(table, 0, 100));
+  run_for(1s);
+  get_master(1).get_machine().kill_process();
+  for (const size_t index : {1, 2}) get_tserver(index).get_machine().kill_process();
+  start_recovery();
+  run_for(40s);
+  // `nyala recover` repeats its request too. Some arrive before the survivor has logged its term.
+  get_tserver(0).get_machine().set_disk_delay(300ms);
+  while (!run_tablet_recovery().tablets().empty()) run_for(2ms);
+  run_for(10s);
+  EXPECT_EQ(get_status().health().leaderless_count(), 0);
+  EXPECT_EQ(count_rows(table), 100);
+}
+
 TEST_F(RecoveredCatalogTest, a_server_that_returns_after_the_flag_is_removed_stops_no_master) {
   start_without_second_site();
   get_master(1).get_machine().kill_process();
