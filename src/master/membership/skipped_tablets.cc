@@ -82,6 +82,11 @@ class SkippedTabletPlanner {
     return !is_complete_ || has_opening_tablet_ || pending_table_ids_.contains(table_id);
   }
 
+  /// Requires plan_tablets. True if is_adoption_pending for any table.
+  bool has_pending_adoption() const {
+    return !is_complete_ || has_opening_tablet_ || !pending_table_ids_.empty();
+  }
+
  private:
   /// Returns false while a replica can add to the tablet's description.
   bool request_description(TabletId tablet_id) {
@@ -343,11 +348,22 @@ Result<void> check_ranges_complete(const Catalog& catalog, const ClusterView& vi
 }
 
 bool can_record_server_check(const Catalog& catalog, const ClusterView& view, ServerId server_id) {
-  return catalog.predates_recovery({catalog.get_servers().at(server_id).checked_next_id()}) &&
-         view.is_server_live(server_id) &&
-         std::ranges::none_of(list_reported_skipped_ids(catalog, view), [&](TabletId tablet_id) {
-           return has_replica(view.get_tablet(tablet_id), server_id);
-         });
+  if (!catalog.predates_recovery({catalog.get_servers().at(server_id).checked_next_id()}) ||
+      !view.is_server_live(server_id)) {
+    return false;
+  }
+  std::vector<TabletId> tablet_ids = list_reported_skipped_ids(catalog, view);
+  std::erase_if(tablet_ids,
+                [&](TabletId id) { return !has_replica(view.get_tablet(id), server_id); });
+  if (tablet_ids.empty()) return true;
+  // Some tablets are neither adopted nor deleted, such as a stale replica of a dropped range.
+  const auto is_described = [&](TabletId id) { return !!view.get_tablet(id).description; };
+  if (view.is_new() || !std::ranges::all_of(tablet_ids, is_described)) return false;
+  ClusterLoad load(catalog, view, view.get_options(), ClusterLoad::Scope::kServers);
+  ReconciliationPlan plan;
+  SkippedTabletPlanner planner(catalog, view, load, plan);
+  planner.plan_tablets(plan_split_adoptions(catalog, view, load, plan.update));
+  return !planner.has_pending_adoption();
 }
 
 bool may_have_skipped_tablets(const Catalog& catalog, const ClusterView& view, TableId table_id) {

@@ -410,6 +410,54 @@ TEST_F(MissedRangeTest, a_server_that_has_reported_since_the_recovery_may_be_dow
   check_ok(insert_rows(open_table("events"), 0, 200));
 }
 
+TEST_F(MissedRangeTest, a_server_with_a_stale_replica_of_a_dropped_range_may_be_down) {
+  start_cluster(1, 3);
+  pb::TableChange creation = make_range_table();
+  check_ok(change_table(creation));
+  creation.set_table_name("trips");
+  creation.mutable_create_table()->set_replication_factor(1);
+  *creation.mutable_create_table()->add_ranges() = make_range(0, 100);
+  check_ok(change_table(creation));
+  const Address address = open_table("trips")->tablets.at(0).replicas.at(0);
+  SimulatedNode& node = get_tserver(get_tserver(0).get_address() == address ? 1 : 0);
+  save_master_image();
+  check_ok(change_table(make_range_addition(0)));
+  check_ok(insert_rows(open_table("events"), 0, 100));
+  run_for(2s);
+  node.get_machine().kill_process();
+  pb::TableChange removal = make_truncation();
+  *removal.mutable_drop_range() = make_range(0, 100);
+  check_ok(change_table(removal));
+  run_for(10s);
+  recover_master();
+  check_ok(node.start_server());
+  run_for(10s);
+  node.get_machine().kill_process();
+  run_for(10s);
+  EXPECT_TRUE(convert_table(check_ok(get_table("trips", 5s))));
+}
+
+TEST_F(MissedRangeTest, a_server_that_has_reported_a_missed_tablet_counts_until_its_adoption) {
+  start_cluster(1, 3);
+  pb::TableChange creation = make_range_table();
+  creation.mutable_create_table()->set_replication_factor(1);
+  creation.mutable_create_table()->mutable_partition_schema()->set_bucket_count(3);
+  check_ok(change_table(creation));
+  save_master_image();
+  check_ok(change_table(make_range_addition(0)));
+  check_ok(insert_rows(open_table("events"), 0, 100));
+  get_tserver(2).get_machine().kill_process();
+  recover_master();
+  get_tserver(0).get_machine().kill_process();
+  get_master(0).get_machine().kill_process();
+  check_ok(get_master(0).start_server());
+  check_ok(get_tserver(2).start_server());
+  run_for(10s);
+  EXPECT_FALSE(convert_table(check_ok(get_table("events", 5s))));
+  check_ok(get_tserver(0).start_server());
+  EXPECT_EQ(count_rows(open_table("events")), 100);
+}
+
 TEST_F(MissedRangeTest, a_rewrite_is_adopted_only_with_all_its_ranges) {
   start_cluster(1, 3);
   pb::TableChange creation = make_range_table();

@@ -7,7 +7,7 @@
 **Cause.** The catalog gets the range only once all its tablets are open, and clients scan the ranges of the catalog.
 
 **Fix.** The masters withhold the table's routes under the condition that [rejects its changes](new-range-deletes-missed-range.md). By itself, that would have stopped every older table with one replica whenever any server is down.
-So the catalog now records when each server has had no tablet from the lost changes (`ServerRecord.checked_next_id`), after which that server no longer counts.
+So the catalog now records when each server has had no tablet from the lost changes (`ServerRecord.checked_next_id`), after which that server no longer counts. [Tablets that are never adopted](unadopted-tablet-stops-other-tables.md) needed a later fix.
 
 A route that only scans wait for was not built, because the clients of 0.5.0 would ignore it.
 
