@@ -178,6 +178,32 @@ FEATURES = [
         unflushed_statements=["INSERT INTO late_events VALUES (1, 39, 'new')"],
         queries=["TABLE late_events"],
     ),
+    # Reused names of a table and of an enum value, and a range that replaces a dropped one.
+    StoredFeature(
+        first_version=(0, 6, 0),
+        flushed_statements=[
+            "CREATE TYPE grade AS ENUM ('low', 'high')",
+            "CREATE TABLE rates (id int PRIMARY KEY, grade grade) WITH (tablets = 1)",
+            "CREATE TABLE new_rates (id int PRIMARY KEY, grade grade) PARTITION BY RANGE (id)"
+            " WITH (tablets = 1)",
+            "CREATE TABLE first_rates PARTITION OF new_rates FOR VALUES FROM (0) TO (10)",
+            "CREATE TABLE last_rates PARTITION OF new_rates FOR VALUES FROM (10) TO (20)",
+            "INSERT INTO rates VALUES (1, 'high')",
+            "INSERT INTO new_rates SELECT n, 'low' FROM generate_series(0, 19) n",
+            "BEGIN",
+            "ALTER TABLE rates RENAME TO old_rates",
+            "ALTER TABLE new_rates RENAME TO rates",
+            "COMMIT",
+        ],
+        unflushed_statements=[
+            "ALTER TYPE grade RENAME VALUE 'low' TO 'lowest'",
+            "ALTER TYPE grade ADD VALUE 'low' BEFORE 'high'",
+            "DROP TABLE last_rates",
+            "CREATE TABLE last_rates PARTITION OF rates FOR VALUES FROM (10) TO (30)",
+            "INSERT INTO rates VALUES (10, 'low'), (29, 'high')",
+        ],
+        queries=["TABLE rates", "TABLE old_rates", "TABLE last_rates"],
+    ),
 ]
 
 

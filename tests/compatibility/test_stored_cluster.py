@@ -12,7 +12,7 @@ from faults.preload import CLOCK_OFFSET_SOURCE, preload_library
 from sql.ddl.test_catalog_checkpoints import read_logs
 from sql.statements import execute_statements, try_statement
 
-VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
+VERSIONS = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"]
 
 
 def extract_fixture(version, directory):
@@ -71,12 +71,13 @@ def test_backup_restores_every_value(create_cluster, version):
     extract_fixture(version, cluster.scratch_directory)
     cluster.run_command("restore", cluster.scratch_directory / "backup")
     assert_stored_answers(cluster)
-    if version == "0.5.0":
+    if version in ("0.5.0", "0.6.0"):
         assert_stored_tombstones(cluster.open_connection())
 
 
-def test_consumers_tombstones_and_hidden_keys_continue(network_namespace, create_cluster):
-    cluster = create_stopped_cluster(create_cluster, "0.5.0")
+@pytest.mark.parametrize("version", ["0.5.0", "0.6.0"])
+def test_consumers_tombstones_and_hidden_keys_continue(network_namespace, create_cluster, version):
+    cluster = create_stopped_cluster(create_cluster, version)
     # The clocks continue at the fixture's time, so that the consumer has not expired.
     offset_seconds = (cluster.scratch_directory / "answers.json").stat().st_mtime - time.time()
     definition = f"#define OFFSET_MS ({round(offset_seconds * 1000)}L)"

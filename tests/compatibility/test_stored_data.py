@@ -49,7 +49,7 @@ def start_from_fixture(create_cluster, version):
     return cluster
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version):
     cluster = start_from_fixture(create_cluster, version)
     (tmp_path / "rows.csv").write_text("id,code,total\n1,c1,-1\n")
@@ -64,7 +64,7 @@ def test_every_stored_row_matches_a_heap_table(create_cluster, tmp_path, version
         assert actual_rows == connection.execute("SELECT * FROM stored ORDER BY id").fetchall()
 
 
-@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_generated_keys_continue_above_the_stored_ones(create_cluster, version):
     query = "SELECT * FROM generated WHERE number IS NOT NULL ORDER BY id"
     with start_from_fixture(create_cluster, version).open_connection() as connection:
@@ -78,7 +78,7 @@ def test_generated_keys_continue_above_the_stored_ones(create_cluster, version):
         assert actual_rows == connection.execute(query).fetchall()
 
 
-@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_a_prepared_transaction_that_the_master_committed_applies_once(create_cluster, version):
     expected_rows = [(key, key + 1000 * (key <= 4)) for key in range(1, 101)]
     expected_rows += [(key, -key) for key in range(101, 201)]
@@ -87,7 +87,7 @@ def test_a_prepared_transaction_that_the_master_committed_applies_once(create_cl
         assert connection.execute("DELETE FROM ledger WHERE id IN (1, 101)").rowcount == 2
 
 
-@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"])
+@pytest.mark.parametrize("version", ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"])
 def test_the_first_snapshot_has_all_rows_although_the_clocks_are_years_behind(
     create_cluster, version
 ):
