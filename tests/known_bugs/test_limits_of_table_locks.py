@@ -169,3 +169,38 @@ def test_block_with_ddl_commits_beside_native_ddl(pair_cluster):
         outcome = try_statement(owner, "COMMIT")
         drop.result()
     assert_equal("COMMIT", outcome)
+
+
+@deterministic_bug
+def test_replaced_schema_switches_a_view_beside_a_direct_writer(pair_cluster):
+    owner, writer = (pair_cluster.open_connection(f"gateway-{index}") for index in range(2))
+    owner.execute("CREATE SCHEMA api; CREATE VIEW api.v AS TABLE t")
+    owner.execute("BEGIN; DROP SCHEMA api CASCADE; CREATE SCHEMA api")
+    writer.execute("INSERT INTO t VALUES (1, 0)")
+    owner.execute("CREATE VIEW api.v AS TABLE other")
+    assert_equal("COMMIT", try_statement(owner, "COMMIT"))
+
+
+@deterministic_bug
+def test_reader_switches_its_invoker_view_beside_a_direct_writer(pair_cluster):
+    owner, writer = (pair_cluster.open_connection(f"gateway-{index}") for index in range(2))
+    owner.execute("""
+        CREATE ROLE analyst; GRANT CREATE ON SCHEMA public TO analyst; SET ROLE analyst;
+        CREATE VIEW report WITH (security_invoker) AS TABLE t
+    """)
+    owner.execute("BEGIN; CREATE OR REPLACE VIEW report AS TABLE other")
+    writer.execute("INSERT INTO t VALUES (1, 0)")
+    assert_equal("COMMIT", try_statement(owner, "COMMIT"))
+
+
+@deterministic_bug
+def test_non_atomic_write_outlasts_a_reload(pair_cluster):
+    loader, writer = (pair_cluster.open_connection(f"gateway-{index}") for index in range(2))
+    writer.execute("SET nyala.atomic_commit = off; SET nyala.commit_timeout = '3s'")
+    with ThreadPoolExecutor() as executor:
+        for row_id in range(ATTEMPT_COUNT):
+            insert = f"INSERT INTO t VALUES ({row_id}, 0), ({-1 - row_id}, 0)"
+            with hold_transaction(loader, "TRUNCATE t"):
+                write = executor.submit(try_statement, writer, insert)
+                wait([write], timeout=10)
+            assert_equal("INSERT 0 2", write.result())

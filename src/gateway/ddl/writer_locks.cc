@@ -12,6 +12,7 @@
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/relation_locks.h"
+#include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/view_privileges.h"
 
 extern "C" {
@@ -42,6 +43,18 @@ std::optional<Timestamp> fetch_lock_time(const TableHandle& table) {
   pg_call([] { CHECK_FOR_INTERRUPTS(); });
   if (!*result || !**result) return std::nullopt;
   return (**result)->timestamp;
+}
+
+/// True if the transaction has written the table, and first read it under a lock after `time`, in a
+/// write statement or a rewrite. That has seen the earlier writes, and the commit checks the later.
+bool has_backfill_since(Oid relation_id, Timestamp time) {
+  const TableReadTimes times = get_table_read_times(relation_id);
+  // The backfill of an added column begins with a rewrite, after which the table counts as created.
+  const Timestamp copy_time = get_transaction().get_ddl().get_definition(relation_id).is_created
+                                  ? std::min(times.copy_time, times.locked_time)
+                                  : times.copy_time;
+  return copy_time != kMaxTimestamp && copy_time >= time && times.locked_time <= copy_time &&
+         get_transaction().get_writes().has_writes(relation_id);
 }
 
 }  // namespace
@@ -84,13 +97,13 @@ void WriterLocks::add_view_lock(Oid view_id) {
   }
 }
 
-void WriterLocks::exclude_writers() {
+void WriterLocks::exclude_writers(bool includes_deferred) {
   if (locks_.empty()) return;
-  reserve_locked_tablets();
+  reserve_locked_tablets(includes_deferred);
   std::optional<Timestamp> time;
   bool has_fetched = false;
   for (Lock& lock : locks_) {
-    if (lock.time || lock.is_deferred) continue;
+    if (lock.time || (lock.is_deferred && !includes_deferred)) continue;
     const Result<TableHandle> table =
         open_cached_table(lock.tablets.table_id, get_commit_timeout());
     if (table && !std::exchange(has_fetched, true)) time = fetch_lock_time(*table);
@@ -101,15 +114,17 @@ void WriterLocks::exclude_writers() {
 
 // The lock of a view does not exclude the direct writers of its table. So they wait only if the
 // name is reused, or for the next statement, which may reuse it.
-void WriterLocks::reserve_locked_tablets() const {
+void WriterLocks::reserve_locked_tablets(bool includes_deferred) const {
   std::vector<TableTablets> tablets;
   std::vector<TableTablets> provisional_tablets;
   size_t tested_name_count = 0;
   for (const Lock& lock : locks_ | std::views::reverse) {
-    if (!lock.can_reserve || (lock.is_deferred && !lock.time)) continue;
+    if (!lock.can_reserve || (lock.is_deferred && !lock.time && !includes_deferred)) continue;
     if (!lock.is_of_view()) {
       if (!lock.time) tablets.push_back(lock.tablets);
-    } else if (++tested_name_count > kMaxTestedNameCount) {
+    } else if (++tested_name_count > kMaxTestedNameCount ||
+               (lock.time && has_committed_name(lock.locked_id))) {
+      // A later statement that redirects a view under its old name has a lock of its own.
       continue;
     } else if (lock.is_redirected()) {
       tablets.push_back(lock.tablets);
@@ -120,15 +135,9 @@ void WriterLocks::reserve_locked_tablets() const {
   get_transaction().get_reservation().reserve_tablets(tablets, provisional_tablets);
 }
 
-void WriterLocks::reserve_deferred_locks() const {
-  std::vector<TableTablets> tablets;
-  size_t tested_name_count = 0;
-  for (const Lock& lock : locks_ | std::views::reverse) {
-    if (!lock.is_deferred || lock.time || !lock.can_reserve) continue;
-    if (!lock.is_of_view() || (++tested_name_count <= kMaxTestedNameCount && lock.is_redirected()))
-      tablets.push_back(lock.tablets);
-  }
-  get_transaction().get_reservation().reserve_tablets(tablets);
+void WriterLocks::reserve_deferred_locks() {
+  if (std::ranges::any_of(locks_, [](const Lock& lock) { return lock.is_deferred && !lock.time; }))
+    exclude_writers(/*includes_deferred=*/true);
 }
 
 void WriterLocks::record_later_read(Timestamp snapshot) {
@@ -162,6 +171,10 @@ std::map<Oid, Timestamp> WriterLocks::list_redirected_tables() const {
     // A column must be removable without the tablets.
     const bool removes_values = lock.is_of_dropped_column() &&
                                 get_transaction().get_reservation().has_reserved(lock.tablets);
+    if (lock.is_of_view() && has_backfill_since(relation_id, *lock.time) &&
+        !has_redirected_name(lock.locked_id, relation_id)) {
+      continue;
+    }
     if (removes_values || lock.is_redirected()) times.emplace(relation_id, *lock.time);
   }
   return times;

@@ -28,9 +28,9 @@ class WriterLocks {
   /// updatable views.
   void add_view_lock(Oid view_id);
   /// Call it before a statement with DDL returns.
-  void exclude_writers();
+  void exclude_writers(bool includes_deferred = false);
   /// See PendingDdl.
-  void reserve_deferred_locks() const;
+  void reserve_deferred_locks();
   void record_later_read(Timestamp snapshot);
   /// Raises no error.
   void discard_subtransaction(SubTransactionId subtransaction_id);
@@ -40,7 +40,8 @@ class WriterLocks {
   Timestamp get_lock_time(Oid relation_id, const std::optional<KeyRange>& range,
                           bool includes_views) const;
   /// Returns the tables of which a locked name now leads to another table or column, or that have
-  /// lost a column, each with the time of the first such lock.
+  /// lost a column, each with the time of the first such lock. The switch of a view's column does
+  /// not count if a backfill of the table follows its lock.
   std::map<Oid, Timestamp> list_redirected_tables() const;
 
  private:
@@ -64,11 +65,11 @@ class WriterLocks {
     bool is_deferred = commits_with_request();
     SubTransactionId subtransaction_id = GetCurrentSubTransactionId();
     /// Every write that began after the locking statement has a greater timestamp. Absent until
-    /// exclude_writers. That of a deferred lock is the earliest snapshot of the later scans.
+    /// exclude_writers. A deferred lock gets it at the next scan, and no new snapshot is earlier.
     std::optional<Timestamp> time;
   };
 
-  void reserve_locked_tablets() const;
+  void reserve_locked_tablets(bool includes_deferred) const;
 
   /// In the order of their statements.
   std::vector<Lock> locks_;

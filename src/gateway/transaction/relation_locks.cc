@@ -117,6 +117,13 @@ std::vector<Oid> list_write_paths(Oid relation_id) {
   return relation_ids;
 }
 
+/// The same for a locked table or view. The views over a dropped view have locks of their own.
+std::vector<Oid> list_locked_paths(Oid relation_id, Oid table_id) {
+  if (relation_id != table_id && !is_permanent_view(relation_id, CatalogState::kCurrent))
+    return {relation_id};
+  return list_write_paths(relation_id);
+}
+
 /// Returns what the committed schema and name of the relation denote in this transaction, or
 /// InvalidOid.
 Oid resolve_committed_name(Oid relation_id) {
@@ -234,15 +241,19 @@ bool is_committed_name_in_use(Oid relation_id) {
   return OidIsValid(resolve_committed_name(relation_id));
 }
 
+bool has_committed_name(Oid relation_id) {
+  return resolve_committed_name(relation_id) == relation_id;
+}
+
 bool has_redirected_name(Oid relation_id, Oid table_id) {
-  return std::ranges::any_of(list_write_paths(relation_id), [&](Oid path_id) {
+  return std::ranges::any_of(list_locked_paths(relation_id, table_id), [&](Oid path_id) {
     const Oid written_id = follow_views(resolve_committed_name(path_id), CatalogState::kCurrent);
     return OidIsValid(written_id) && written_id != table_id;
   });
 }
 
 bool has_redirected_column(Oid view_id, Oid table_id) {
-  return std::ranges::any_of(list_write_paths(view_id), [&](Oid path_id) {
+  return std::ranges::any_of(list_locked_paths(view_id, table_id), [&](Oid path_id) {
     const Oid named_id = resolve_committed_name(path_id);
     if (follow_views(named_id, CatalogState::kCurrent) != table_id) return false;
     const auto numbers = map_written_columns(named_id, CatalogState::kCurrent);

@@ -25,8 +25,11 @@ bool has_local_writer(Oid relation_id);
 bool is_committed_partition(Oid relation_id);
 /// True if the committed schema and name of the relation denote any relation in this transaction.
 bool is_committed_name_in_use(Oid relation_id);
+/// True if that name still denotes the relation itself.
+bool has_committed_name(Oid relation_id);
 /// `relation_id` is the table or a view that writes it. True if its committed name, or that of a
-/// view which writes it, passes writes to another table in this transaction.
+/// view which writes it, passes writes to another table in this transaction. For a dropped view,
+/// only its own name counts.
 bool has_redirected_name(Oid relation_id, Oid table_id);
 /// True if such a name still leads to the table, but the name of one of its columns leads to
 /// another column of that table.

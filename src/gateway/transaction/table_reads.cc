@@ -40,6 +40,7 @@ struct TableRead {
 
 struct TransactionReads {
   std::map<Oid, TableRead> by_relation;
+  Timestamp newest_snapshot;
   bool is_ddl_scan_running = false;
 };
 
@@ -86,7 +87,11 @@ void reserve_checked_tablets(Oid relation_id, TableId table_id) {
 
 void record_table_read(Oid relation_id, const TableHandle& table, Timestamp snapshot) {
   if (!snapshot) return;
-  if (is_read_after_ddl()) get_transaction().get_ddl().record_later_read(snapshot);
+  // REPEATABLE READ and an enclosing query can reuse a snapshot from before the locks.
+  Timestamp& newest_snapshot = get_transaction_context().reads.get_state().newest_snapshot;
+  if (snapshot > newest_snapshot && is_read_after_ddl())
+    get_transaction().get_ddl().record_later_read(snapshot);
+  newest_snapshot = std::max(newest_snapshot, snapshot);
   TableRead& read = get_table_reads()[relation_id];
   if (read.table == nullptr) read.table = table;
   TableReadTimes& times = read.times;

@@ -2,7 +2,7 @@
 
 import pytest
 from cluster_control import wait_until
-from sql.ddl.test_waiting_writers import PAUSE, run_writer
+from sql.ddl.test_waiting_writers import MAX_ATTEMPT_COUNT, PAUSE, run_writer
 from sql.paused_statement import PAUSE as LOCK_WAIT
 from sql.statements import try_statement
 
@@ -150,3 +150,66 @@ def test_indirect_switch_of_a_view_fails_after_a_write(
         # It returns once the idle transaction's reservation has lapsed.
         table.insert({"id": [1], "value": [1]})
     assert try_statement(owner, "COMMIT") == ("40001" if is_switch and has_write else "COMMIT")
+
+
+@pytest.mark.parametrize("gateway_index", [0, 1])
+@pytest.mark.parametrize(
+    ("backfill", "expected_outcome"),
+    [
+        ("ALTER TABLE t ADD new bigint; UPDATE t SET new = value", "COMMIT"),
+        (
+            "UPDATE t SET spare = value + (SELECT 0 FROM t); ALTER TABLE t RENAME spare TO new",
+            "COMMIT",
+        ),
+        ("ALTER TABLE t ADD new bigint; TABLE t", "40001"),
+    ],
+)
+def test_backfill_covers_a_write_after_the_drop_of_a_view(
+    gateway_pair, owner, backfill, expected_outcome, gateway_index
+):
+    owner.execute("ALTER TABLE t ADD spare int; CREATE VIEW v AS TABLE t")
+    owner.execute("BEGIN; DROP VIEW v; ALTER TABLE other ADD note text")
+    gateway_pair.open_session(gateway_index).execute("INSERT INTO t VALUES (1, 7)")
+    owner.execute(f"""
+        {backfill}; ALTER TABLE t RENAME value TO old;
+        ALTER TABLE t RENAME new TO value; CREATE VIEW v AS TABLE t
+    """)
+    assert try_statement(owner, "COMMIT") == expected_outcome
+    assert try_statement(owner, "SELECT id, value FROM v") == [(1, 7)]
+
+
+ROTATION = "ALTER TABLE t RENAME TO retired; CREATE TABLE t (LIKE other INCLUDING ALL)"
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        f"TABLE other; {PAUSE}; {ROTATION}; TABLE other",
+        f"DROP VIEW v; TABLE other; {PAUSE}; CREATE VIEW v AS TABLE other",
+    ],
+)
+def test_request_that_reads_after_a_switch_commits_beside_a_writer(gateway_pair, owner, statements):
+    owner.execute("CREATE VIEW v AS TABLE t")
+    owner.execute("SET default_transaction_isolation = 'repeatable read'")
+    writer = gateway_pair.open_session(1)
+    insert = "INSERT INTO t VALUES ({}, 0)"
+    with run_writer(gateway_pair, lambda row_id: try_statement(writer, insert.format(row_id))):
+        outcomes = (try_statement(owner, statements) for _ in range(MAX_ATTEMPT_COUNT))
+        assert next((outcome for outcome in outcomes if outcome != "40001"), "40001") in [
+            [],
+            "DROP VIEW",
+        ]
+
+
+@pytest.mark.parametrize("change", ["CREATE OR REPLACE VIEW v AS TABLE t", "DROP VIEW v CASCADE"])
+def test_later_ddl_does_not_scan_all_dependent_views(owner, change):
+    view_count = 300
+    owner.execute("CREATE VIEW v AS TABLE t")
+    owner.execute(";".join(f"CREATE VIEW v{index} AS TABLE v" for index in range(view_count)))
+    query = "SELECT pg_stat_get_xact_numscans('pg_namespace_oid_index'::regclass)"
+    owner.execute(f"BEGIN; {change}")
+    [(first_count,)] = owner.execute(query)
+    owner.execute("CREATE VIEW unrelated AS SELECT")
+    [(last_count,)] = owner.execute(query)
+    owner.execute("ROLLBACK")
+    assert 0 < last_count - first_count < view_count
