@@ -196,6 +196,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Before finalization, a restart forgets the encodings of keys](bugs/open/restart-forgets-key-encodings.md)
 - [A table without a key that is restored alone declares its range column NOT NULL (open)](bugs/open/restored-range-column-is-not-null.md)
 - [Before the finalization, a handle can miss the reuse of its name (open)](bugs/open/reused-names-before-finalization.md)
+- [A handle fails after another table has passed through the same temporary name (open)](bugs/open/shared-temporary-name-rejects-handle.md)
 - [Rows outside a row filter remain after their schema was published for a while](bugs/open/suspended-row-filter-leaves-rows.md)
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
 - [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)

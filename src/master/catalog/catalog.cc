@@ -656,6 +656,16 @@ void Catalog::reject_stale_writes(TableId table_id, uint64_t timestamp) {
   definition.set_min_write_version(get_schema_version(definition));
 }
 
+std::set<TableId> Catalog::list_outdated_tables(const pb::ChangeCatalogRequest& request) const {
+  pb::DdlEntry entry;
+  entry.set_position(get_version() + 1);
+  for (const pb::TableChange& change : request.changes())
+    *entry.add_changes()->mutable_change() = change;
+  std::set<TableId> table_ids = ReusedNames(reused_names_).add_entry(entry);
+  std::erase_if(table_ids, [this](TableId table_id) { return !tables_.contains(table_id); });
+  return table_ids;
+}
+
 // A change to the same rules raises min_write_version, also on a master of 0.5.0.
 std::vector<pb::TableChange> Catalog::make_stale_write_rejections(
     const pb::ChangeCatalogRequest& request) const {
@@ -666,15 +676,9 @@ std::vector<pb::TableChange> Catalog::make_stale_write_rejections(
       request.ignores_unrelated_entries()) {
     return {};
   }
-  pb::DdlEntry entry;
-  entry.set_position(get_version() + 1);
-  for (const pb::TableChange& change : request.changes())
-    *entry.add_changes()->mutable_change() = change;
   std::vector<pb::TableChange> rejections;
-  for (const TableId table_id : ReusedNames(reused_names_).add_entry(entry)) {
-    const auto table = tables_.find(table_id);
-    if (table == tables_.end()) continue;
-    const pb::SqlRules* rules = &table->second.definition().sql_rules();
+  for (const TableId table_id : list_outdated_tables(request)) {
+    const pb::SqlRules* rules = &tables_.at(table_id).definition().sql_rules();
     for (const pb::TableChange& change : request.changes()) {
       if (change.table_id() == table_id.value && change.has_set_sql_rules())
         rules = &change.set_sql_rules();

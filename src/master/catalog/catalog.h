@@ -74,8 +74,11 @@ class Catalog {
   uint64_t get_definition_position() const { return definition_position_; }
   /// Returns the position of the last entry with an effective_timestamp, or 0.
   uint64_t get_stamped_position() const { return stamped_position_; }
+  /// Returns the existing tables for which `request` reuses a name. See ReusedNames::add_entry.
+  std::set<TableId> list_outdated_tables(const pb::ChangeCatalogRequest& request) const;
   /// Returns the changes that, appended to a gateway's `request`, have the effect of
-  /// ChangeTables::rejects_writes_to_reused_names before cluster version 6.
+  /// ChangeTables::rejects_writes_to_reused_names, also before cluster version 6 and on the tablets
+  /// of a staged table.
   std::vector<pb::TableChange> make_stale_write_rejections(
       const pb::ChangeCatalogRequest& request) const;
   /// Sets name_reuse_timestamp, lost_names, former_column_names and enum_rename_timestamp.

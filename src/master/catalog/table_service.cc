@@ -134,7 +134,17 @@ pb::GetTableResponse make_table_response(const Catalog& catalog, const ClusterVi
 /// drop. Another change would thus leave clients without a usable one.
 Result<void> check_waiting_range_drops(const Catalog& catalog,
                                        const pb::ChangeCatalogRequest& request) {
+  const auto& tables = catalog.get_tables();
+  if (std::ranges::none_of(tables | std::views::values, &pb::TableRecord::has_before_range_drop))
+    return {};
   std::set<std::string> table_names;
+  // The former owner of a reused name gets a new version too.
+  if (!request.sql_payload().empty() || catalog.is_feature_enabled(Feature::kReusedNameChecks)) {
+    for (const TableId table_id : catalog.list_outdated_tables(request)) {
+      const pb::TableRecord& table = tables.at(table_id);
+      if (table.has_before_range_drop()) table_names.insert(table.definition().name());
+    }
+  }
   for (const pb::TableChange& change : request.changes()) {
     const auto table = catalog.find_table({change.table_id()}, change.table_name());
     // In a gateway's request, a table without an ID is a new one.
@@ -153,6 +163,14 @@ Result<void> check_waiting_range_drops(const Catalog& catalog,
                     "table \"{}\" cannot be changed until its range drop has taken effect, which "
                     "needs a majority of each dropped tablet's replicas: see `nyala status`",
                     *table_names.begin());
+}
+
+/// True if `request` creates staged tables, or attaches their tablets.
+bool has_staged_tables(const pb::ChangeCatalogRequest& request) {
+  return !request.staged_change_indexes().empty() ||
+         std::ranges::any_of(request.changes(), [](const pb::TableChange& change) {
+           return change.staged_table_id() != 0;
+         });
 }
 
 Result<void> check_applied_entry(const Catalog& catalog, const auto& request) {
@@ -353,7 +371,8 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
       !checked) {
     return reply(std::unexpected(checked.error()));
   }
-  if (!change_tables.rejects_writes_to_reused_names()) {
+  // Staged tablets start with the final schema version, so they need its min_write_version then.
+  if (!change_tables.rejects_writes_to_reused_names() || has_staged_tables(request)) {
     for (pb::TableChange& change : replica_.get_catalog().make_stale_write_rejections(request))
       *change_tables.mutable_request()->add_changes() = std::move(change);
   }

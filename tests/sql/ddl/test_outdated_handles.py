@@ -120,6 +120,21 @@ def test_handle_fails_after_a_later_name_is_reused(owner, client, table, stateme
             write_rows(client, table, method, ROW)
 
 
+@pytest.mark.parametrize("method", ["upsert", "producer", "transaction"])
+@pytest.mark.parametrize(
+    "swap",
+    [
+        "ALTER TABLE t RENAME TO retired; ALTER TABLE next RENAME TO t",
+        "ALTER TABLE t RENAME speed TO retired; ALTER TABLE t RENAME spare TO speed",
+    ],
+    ids=["table", "column"],
+)
+def test_handle_fails_after_a_swap_with_a_reload(owner, client, table, swap, method):
+    run_migration(owner, table, ["WRITE", f"TRUNCATE t; INSERT INTO t VALUES (1, 50); {swap}"])
+    with pytest.raises(nyala.Error, match="open the table again"):
+        write_rows(client, table, method, ROW)
+
+
 def test_handle_survives_the_reuse_of_an_earlier_name(gateway_pair, owner):
     owner.execute("ALTER TABLE t RENAME speed TO velocity; ALTER TABLE t RENAME TO u")
     table = gateway_pair.open_table("u")

@@ -16,6 +16,6 @@ So the staging request gets the change too.
 A second entry would fail the open DDL transactions of all gateways, and leave a gap between the two. [Two cases remain](../../open/reused-names-before-finalization.md).
 
 **Cost.** That of version 6: such DDL waits for the former owner's tablets, and their writers need the masters once. The entry has a copy of the rules.
-A transaction that also reloads that table fails, without effect, if the finalization or a leader of the other release comes between its two requests.
+A transaction that also reloads that table fails, without effect, if a leader of the other release comes between its two requests.
 
 **Test.** `tests/compatibility/test_handles_before_finalization.py`.
