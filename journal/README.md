@@ -168,6 +168,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A dump can have a range without its partition (open)](bugs/open/dump-has-later-range.md)
 - [Kafka positions from a dump are accepted for an earlier table (narrowed)](bugs/open/dumped-positions-accept-earlier-table.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
+- [A delayed query applies a policy with the former result of an IMMUTABLE function (open)](bugs/open/folded-function-keeps-policy.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
@@ -187,6 +188,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [A native scan of an unpopulated materialized view returns no rows (open)](bugs/open/native-scan-of-unpopulated-view.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
+- [A write through a dropped view stays in the former column after a partial backfill (open)](bugs/open/partial-backfill-hides-write.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
