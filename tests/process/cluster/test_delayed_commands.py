@@ -16,6 +16,9 @@ from sql.statements import try_statement
 COMMAND_HEADER = re.compile(rb"(.{4})\x01\xfa\x00\x00{8}", re.DOTALL)
 # TabletCommand.delete_replica with is_dropped and at most one other flag, which is not must_drain.
 UNDRAINED_DROP = re.compile(rb"\x1a\x02\x08\x01|\x1a\x04\x08\x01[^\x18]\x01")
+DRAINED_DROP = re.compile(rb"\x1a\x04\x08\x01\x18\x01")
+# A request that creates a replica has the definition of its table.
+CREATION = re.compile(rb"totals")
 
 
 class CommandProxy:
@@ -34,9 +37,9 @@ class CommandProxy:
         self._listener.shutdown(socket.SHUT_RDWR)
         self._listener.close()
 
-    def has_buffered_drop(self):
+    def has_buffered_frame(self, pattern):
         with self._lock:
-            return any(UNDRAINED_DROP.search(frame) for _, frame in self._buffered_frames)
+            return any(pattern.search(frame) for _, frame in self._buffered_frames)
 
     def release_frames(self, *, stops_at_drop):
         with self._lock:
@@ -45,6 +48,9 @@ class CommandProxy:
                 if stops_at_drop and UNDRAINED_DROP.search(frame):
                     return
                 del self._buffered_frames[0]
+                # An earlier drain would close the tablet before the write.
+                if stops_at_drop and DRAINED_DROP.search(frame):
+                    continue
                 destination.sendall(frame)
             self.is_buffering = False
 
@@ -89,12 +95,13 @@ def check_truncation_during_creation(cluster, proxy):
         creation = executor.submit(try_statement, creator, f"CREATE TABLE totals {definition}")
         wait_until(lambda: "totals" in cluster.run_command("tables").stdout)
         table = client.open_table("totals")
+        wait_until(lambda: proxy.has_buffered_frame(CREATION))
         # The statement waits for its tablet, and would delay the truncation.
         creator.cancel()
         creation.result()
         wait_until(lambda: try_statement(session, "SELECT 'totals'::regclass") != "42P01")
         truncation = executor.submit(session.execute, "TRUNCATE totals")
-        wait_until(proxy.has_buffered_drop)
+        wait_until(lambda: proxy.has_buffered_frame(UNDRAINED_DROP))
         proxy.release_frames(stops_at_drop=True)
         send_increment(table)
         proxy.release_frames(stops_at_drop=False)
