@@ -93,7 +93,7 @@ def measure_phase(directory: Path, servers: list[Report]) -> Iterator[Phase]:
     process_ids = [server["pid"] for server in servers]
     profile_path = directory / "perf.data"
     profiler = subprocess.Popen(
-        ["perf", "record", "-qag", "--kernel-callchains", "-e", "cpu-clock", "-F", "49"]
+        ["perf", "record", "-ag", "--kernel-callchains", "-e", "cpu-clock", "-F", "49"]
         + ["--no-buildid", "-o", str(profile_path)]
     )
     first_seconds = np.array([read_scheduler_seconds(process_id) for process_id in process_ids])
@@ -222,7 +222,7 @@ def measure_traffic(directory: Path, servers: list[Report], command: list[str]) 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--rows", type=int, default=100_000_000)
+    parser.add_argument("--rows", type=int, default=50_000_000)
     parser.add_argument("--tservers", type=int, default=60)
     parser.add_argument("--tablets", type=int, default=3000)
     parser.add_argument("--duration", type=int, default=60)

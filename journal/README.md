@@ -154,6 +154,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Sustained load, with 0.2.0](results/sustained-load.md)
 - [Twelve machines](results/twelve-machines.md)
 - [Upgrade and packages of 0.5.0](results/upgrade-and-packages-of-0.5.0.md)
+- [Where the time of the main job goes](results/where-the-time-goes.md)
 
 ## Open bugs
 
@@ -205,6 +206,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
 - [A drop without a reservation deletes a write that PostgreSQL would store elsewhere (open)](bugs/open/unreserved-drop-deletes-write.md)
 - [An error that only Nyala raises undoes a backward `setval` (open)](bugs/open/unsupported-statement-undoes-backward-setval.md)
+- [Some simulator seeds end with an error that their faults do not excuse](bugs/open/untraced-errors-in-seeds.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
 - [A write ignores another block's upsert that has returned](bugs/open/write-ignores-returned-upsert.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)

@@ -130,7 +130,10 @@ A helper who wrote none of these changes read them, and ran the tests of the fir
 | 57366458 inserts a quarter of the unordered keys under a sanitizer | Acceptable. It injects no fault, and the release build keeps all rows and assertions. Whether a quarter still needs several passes of the dry run under a sanitizer was not checked |
 
 That helper then gave JSON objects as keys to `test_replayed_tombstone_and_upsert_keep_the_row` and to the expected failure of a late copy, because [only those now count](../bugs/fixed/ingest/one-tombstone-restores-all-deleted-rows.md).
-The replay with text keys became a strict expected failure. Nobody else has checked that change.
+The replay with text keys became a strict expected failure. A second reader found the old test right for its input, and that input still checked by the expected failure.
+
+The test of 1157f32e then failed once under load. Its proxy released the drains with the creation, so the write could find its tablet closed, and time out at the new one, whose creation the proxy withheld.
+A first guess, that the write only preceded the creation, did not reproduce it. The proxy now discards those drains. An independent check found the old test wrong, and the new one as strict: it fails in 3 of 3 runs without the server's check.
 
 ## Untraced seeds
 
