@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.29)
-project(nyala VERSION 0.6.0 LANGUAGES C CXX)
+project(nyala VERSION 0.7.0 LANGUAGES C CXX)
 
 option(NYALA_MIMALLOC "Link the executables with mimalloc" OFF)
 option(NYALA_SANITIZER "The build is instrumented, so Python cannot load it" OFF)

@@ -193,12 +193,9 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
-- [With tablet servers of 0.5.0, a native write beside a reload has an unknown outcome (open)](bugs/open/reload-fails-writes-on-old-tablet-servers.md)
 - [Dropping a range ends backups and change scans](bugs/open/removed-rows-end-backups-and-change-scans.md)
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
-- [Before finalization, a restart forgets the encodings of keys](bugs/open/restart-forgets-key-encodings.md)
 - [A table without a key that is restored alone declares its range column NOT NULL (open)](bugs/open/restored-range-column-is-not-null.md)
-- [Before the finalization, a handle can miss the reuse of its name (open)](bugs/open/reused-names-before-finalization.md)
 - [A handle fails after another table has passed through the same temporary name (open)](bugs/open/shared-temporary-name-rejects-handle.md)
 - [Rows outside a row filter remain after their schema was published for a while](bugs/open/suspended-row-filter-leaves-rows.md)
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)

@@ -1,7 +1,7 @@
 # The conda package. docs/guide/installation.md has the command that builds it.
 package:
   name: nyala
-  version: 0.6.0
+  version: 0.7.0
 
 source:
   path: ..

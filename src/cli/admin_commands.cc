@@ -10,6 +10,7 @@
 #include "cli/polling.h"
 #include "cli/trust_disk_command.h"
 #include "cli/upgrade_command.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/message_json.h"
 #include "server/identity/data_directory.h"
 

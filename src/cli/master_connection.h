@@ -5,6 +5,7 @@
 
 #include "cli/connection_options.h"
 #include "io/rpc/relay_probe.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/master_client.h"
 #include "protocol/tserver_protocol.h"
 

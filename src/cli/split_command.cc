@@ -9,6 +9,8 @@
 #include "cli/master_connection.h"
 #include "cli/polling.h"
 #include "common/limits.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 namespace {

@@ -10,6 +10,7 @@
 #include "cli/commands.h"
 #include "cli/master_connection.h"
 #include "cli/polling.h"
+#include "protocol/catalog_read_methods.h"
 #include "server/identity/trust_disk.h"
 #include "server/server.h"
 

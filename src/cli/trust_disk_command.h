@@ -1,6 +1,6 @@
 #pragma once
 
-#include "protocol/master.pb.h"
+#include "protocol/cluster_admin.pb.h"
 
 namespace nyala {
 

@@ -8,6 +8,8 @@
 #include "client/snapshot/latest_snapshot.h"
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/master_conversion.h"
 #include "protocol/timestamp_protocol.h"
 

@@ -11,6 +11,8 @@
 #include "client/context.h"
 #include "client/master_call.h"
 #include "client/snapshot/latest_snapshot.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
 
 namespace nyala::client_internal {
 namespace {

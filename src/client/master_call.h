@@ -1,4 +1,4 @@
-// Any request of protocol/master.proto through a client: schema changes, the gateways' DDL log and
+// Any method of protocol/*_methods.h through a client: schema changes, the gateways' DDL log and
 // administration. This is the only header of the client that includes protobuf.
 #pragma once
 
@@ -9,6 +9,9 @@
 #include "protocol/master_client.h"
 
 namespace nyala {
+namespace pb {
+class GetTableResponse;
+}
 
 /// Converts and validates a response of kGetTableMethod. kUnavailable if a tablet is not placed
 /// yet, or a dropped one is not fenced yet.

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/table.h"
+#include "protocol/catalog_read.pb.h"
 
 namespace nyala::client_internal {
 

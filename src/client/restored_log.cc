@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/catalog_read_methods.h"
+
 namespace nyala {
 namespace {
 

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "client/master_call.h"
+#include "protocol/catalog_change.pb.h"
 
 namespace nyala {
 
@@ -15,7 +16,6 @@ namespace nyala {
 bool is_restored_part(const pb::DdlEntry& entry);
 
 /// Moves all but the first restored entry of `request` to parts. `change_catalog` sends a request.
-/// Requires Feature::kRestoredLogParts.
 Result<void> store_restored_parts(
     pb::ChangeCatalogRequest& request,
     const std::function<Result<pb::ChangeCatalogResponse>(pb::ChangeCatalogRequest)>&

@@ -7,6 +7,7 @@
 
 #include "client/master_call.h"
 #include "common/limits.h"
+#include "protocol/catalog_read.pb.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {

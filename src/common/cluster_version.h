@@ -20,7 +20,7 @@ struct VersionRange {
   ClusterVersion newest;
 };
 
-inline constexpr VersionRange kSupportedVersions{.oldest = 5, .newest = 6};
+inline constexpr VersionRange kSupportedVersions{.oldest = 6, .newest = 7};
 
 /// Returns "5" or "5 to 6".
 std::string format_as(VersionRange range);

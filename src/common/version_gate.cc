@@ -1,14 +1,8 @@
 #include "common/version_gate.h"
 
 #include <algorithm>
-#include <utility>
 
 namespace nyala {
-
-static_assert(std::ranges::all_of(kFeatures, [](const FeatureDefinition& definition) {
-  return &definition == &kFeatures[std::to_underlying(definition.feature)] &&
-         definition.version <= kSupportedVersions.newest;
-}));
 
 ProgramVersion get_build_version() { return {NYALA_VERSION, kSupportedVersions}; }
 
@@ -18,17 +12,18 @@ VersionGate::VersionGate(const ProgramVersion& program)
       min_version_(program.supported_versions.oldest),
       max_observable_version_(program.supported_versions.newest) {}
 
-bool VersionGate::is_feature_enabled(Feature feature) const {
-  return program_.features.at(std::to_underlying(feature)).version <= cluster_version_;
+ClusterVersion VersionGate::get_required_version(Feature feature) const {
+  const auto postponed =
+      std::ranges::find(program_.postponed_features, feature.name, &Feature::name);
+  return postponed == program_.postponed_features.end() ? feature.version : postponed->version;
 }
 
 Result<void> VersionGate::check_feature(Feature feature) const {
   if (is_feature_enabled(feature)) return {};
-  const FeatureDefinition& definition = program_.features[std::to_underlying(feature)];
   return make_error(ErrorCode::kUnsupported,
                     "the feature \"{}\" needs cluster version {}, and the cluster has version {}: "
                     "see `nyala upgrade finalize`",
-                    definition.name, definition.version, get_cluster_version());
+                    feature.name, get_required_version(feature), get_cluster_version());
 }
 
 void VersionGate::observe_cluster_version(ClusterVersion version) {

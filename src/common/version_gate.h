@@ -3,8 +3,9 @@
 
 #include <atomic>
 #include <functional>
+#include <vector>
 
-#include "common/features.h"
+#include "common/feature.h"
 
 namespace nyala {
 
@@ -13,7 +14,8 @@ struct ProgramVersion {
   /// Such as "0.5.0".
   std::string_view release;
   VersionRange supported_versions;
-  FeatureTable features = kFeatures;
+  /// These need a version above Feature::version in a simulated release.
+  std::vector<Feature> postponed_features = {};
 };
 
 ProgramVersion get_build_version();
@@ -27,7 +29,10 @@ class VersionGate {
   const ProgramVersion& get_program() const { return program_; }
   /// A lower bound: each process starts at its oldest supported version.
   ClusterVersion get_cluster_version() const { return cluster_version_; }
-  bool is_feature_enabled(Feature feature) const;
+  bool is_feature_enabled(Feature feature) const {
+    return get_required_version(feature) <= cluster_version_;
+  }
+  /// Only a shortcut for checks of single features: it is false during every upgrade.
   bool are_all_features_enabled() const {
     return cluster_version_ == program_.supported_versions.newest;
   }
@@ -48,6 +53,8 @@ class VersionGate {
   std::function<void(const Error&)> on_rejection;
 
  private:
+  ClusterVersion get_required_version(Feature feature) const;
+
   const ProgramVersion program_;
   std::atomic<ClusterVersion> cluster_version_;
   std::atomic<ClusterVersion> min_version_;

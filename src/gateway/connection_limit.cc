@@ -9,6 +9,7 @@
 #include "gateway/backend_client.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {

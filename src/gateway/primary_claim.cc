@@ -1,4 +1,4 @@
-#include "protocol/master.pb.h"
+#include "protocol/catalog_read.pb.h"
 
 #include "gateway/primary_claim.h"
 

@@ -8,7 +8,7 @@
 #include <span>
 #include <string>
 
-#include "common/features.h"
+#include "common/feature.h"
 #include "ingest/change_buffer.h"
 #include "ingest/ingest_context.h"
 

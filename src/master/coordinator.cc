@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "common/version_gate.h"
-#include "master/catalog/consumer_service.h"
 #include "master/console/cluster_report.h"
 #include "master/placement/timestamp_placement.h"
 
@@ -42,22 +41,6 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          !update.retired_skipped_ids().empty() || !update.expansions().empty() ||
          !update.adopted_tables().empty() || !update.adopted_dropped_tablets().empty() ||
          !update.kept_tablets().empty();
-}
-
-/// Returns the tables for which `update` records the restart of a tablet from a survivor, and whose
-/// consumers it would not invalidate.
-std::vector<TableId> list_tables_to_invalidate(const Catalog& catalog,
-                                               const pb::CatalogEntry::UpdateCluster& update) {
-  std::vector<TableId> table_ids;
-  for (const pb::TabletRecord& reported : update.memberships()) {
-    const auto tablet = catalog.get_tablets().find({reported.tablet_id()});
-    if (tablet != catalog.get_tablets().end() &&
-        reported.recovery_epoch() > tablet->second.recovery_epoch() &&
-        needs_invalidation_entries(catalog, {tablet->second.table_id()})) {
-      table_ids.push_back({tablet->second.table_id()});
-    }
-  }
-  return table_ids;
 }
 
 pb::DiskStateReport make_position(ServerId server_id, uint64_t wal_position) {
@@ -276,9 +259,6 @@ void Coordinator::run_pass() {
   last_pass_time_ = view.get_time();
   ReconcilerState& state = term_->reconciler_state;
   state.unreplicated_successor_id = find_unreplicated_id();
-  const VersionGate& gate = environment_.get_version_gate();
-  state.can_adopt_tablets = gate.is_feature_enabled(Feature::kTabletAdoption);
-  state.can_bound_tables = gate.is_feature_enabled(Feature::kTableTimestampBounds);
   ReconciliationPlan plan = reconcile_cluster(get_catalog(), view, options_, state);
   dispatcher_.dispatch_commands(get_catalog(), view.get_timestamp(), plan.commands);
   dispatcher_.forget_finished_commands();
@@ -316,16 +296,6 @@ TabletId Coordinator::find_unreplicated_id() {
 
 void Coordinator::commit_update(pb::CatalogEntry::UpdateCluster update, bool changes_tablets) {
   if (!has_changes(update)) return;
-  if (auto table_ids = list_tables_to_invalidate(get_catalog(), update); !table_ids.empty()) {
-    // The next pass plans the update again.
-    is_update_pending_ = true;
-    term_->reconciler_state.change_tracker.add_all_tablets();
-    return log_consumer_invalidations(replica_, environment_.get_random(), std::move(table_ids),
-                                      [this](const Result<void>& result) {
-                                        is_update_pending_ = false;
-                                        if (term_ && result) schedule_pass();
-                                      });
-  }
   pb::CatalogEntry entry;
   *entry.mutable_update_cluster() = std::move(update);
   is_update_pending_ = changes_tablets;

@@ -15,6 +15,7 @@
 #include "master/membership/master_group.h"
 #include "master/membership/server_service.h"
 #include "master/split/expansion_service.h"
+#include "protocol/heartbeat_methods.h"
 #include "server/identity/trust_disk.h"
 
 namespace nyala {
@@ -282,16 +283,6 @@ class MasterServer final : public Server {
     };
     if (is_recovery_abandoned()) return finish_recovery();
     if (!replica_.is_leader()) return schedule_retry();
-    std::vector<TableId> table_ids;
-    for (const TableId table_id : replica_.get_catalog().get_tables() | std::views::keys) {
-      if (needs_invalidation_entries(replica_.get_catalog(), table_id))
-        table_ids.push_back(table_id);
-    }
-    if (!table_ids.empty()) {
-      return log_consumer_invalidations(
-          replica_, environment_.get_random(), std::move(table_ids),
-          [=, this](const Result<void>& logged) { logged ? record_recovery() : schedule_retry(); });
-    }
     pb::CatalogEntry entry;
     entry.set_record_recovery(true);
     entry.set_skipped_id_count(kMinSkippedIdCount +

@@ -6,10 +6,10 @@
 #include <set>
 
 #include "common/check.h"
-#include "common/features.h"
 #include "common/version_gate.h"
 #include "io/backoff.h"
 #include "io/resource_errors.h"
+#include "protocol/master_discovery_methods.h"
 
 namespace nyala {
 namespace {
@@ -83,10 +83,7 @@ void MasterClient::discover_masters(const Address& address, RpcMethod method) {
 }
 
 void MasterClient::ask_tablet_server() {
-  if (!list_servers_ || is_discovering_ ||
-      !environment_.get_version_gate().is_feature_enabled(Feature::kKnownMasters)) {
-    return;
-  }
+  if (!list_servers_ || is_discovering_) return;
   const std::vector<Address> servers = list_servers_();
   if (servers.empty()) return;
   discover_masters(servers[server_request_count_++ % servers.size()], kListKnownMastersMethod);

@@ -1,4 +1,4 @@
-// The master's RPC methods, and the caller that finds the leading master.
+// The caller that finds the leading master. Each service's *_methods.h has its RPC methods.
 #pragma once
 
 #include <functional>
@@ -10,7 +10,6 @@
 #include <vector>
 
 #include "io/rpc.h"
-#include "protocol/master.pb.h"
 
 namespace nyala {
 
@@ -22,56 +21,6 @@ struct ProtobufMethod {
   /// How long the master may delay a response on purpose, in addition to a request's wait_ms.
   Duration max_server_wait{};
 };
-
-inline constexpr ProtobufMethod<pb::ChangeCatalogRequest, pb::ChangeCatalogResponse>
-    kChangeCatalogMethod{{200}, PeerRole::kAdmin, std::chrono::seconds(2)};
-inline constexpr ProtobufMethod<pb::GetTableRequest, pb::GetTableResponse> kGetTableMethod{
-    {201}, PeerRole::kReadOnly};
-inline constexpr ProtobufMethod<pb::ListTablesRequest, pb::ListTablesResponse> kListTablesMethod{
-    {202}, PeerRole::kReadOnly};
-/// Requires kAdmin, because the DDL log holds password verifiers.
-inline constexpr ProtobufMethod<pb::ReadDdlLogRequest, pb::ReadDdlLogResponse> kReadDdlLogMethod{
-    {203}, PeerRole::kAdmin};
-inline constexpr ProtobufMethod<pb::GetClusterStatusRequest, pb::GetClusterStatusResponse>
-    kGetClusterStatusMethod{{204}, PeerRole::kReadOnly};
-inline constexpr ProtobufMethod<pb::HeartbeatRequest, pb::HeartbeatResponse> kHeartbeatMethod{
-    {205}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::RegisterServerRequest, pb::RegisterServerResponse>
-    kRegisterServerMethod{{206}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::JoinMastersRequest, pb::JoinMastersResponse> kJoinMastersMethod{
-    {207}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::SetServerModeRequest, pb::SetServerModeResponse>
-    kSetServerModeMethod{{208}, PeerRole::kAdmin};
-inline constexpr ProtobufMethod<pb::RemoveMasterRequest, pb::RemoveMasterResponse>
-    kRemoveMasterMethod{{209}, PeerRole::kAdmin};
-inline constexpr ProtobufMethod<pb::RecoverTabletsRequest, pb::RecoverTabletsResponse>
-    kRecoverTabletsMethod{{210}, PeerRole::kAdmin};
-inline constexpr ProtobufMethod<pb::ListMastersRequest, pb::ListMastersResponse> kListMastersMethod{
-    {211}, PeerRole::kReadOnly};
-inline constexpr ProtobufMethod<pb::UpdateSequenceRequest, pb::UpdateSequenceResponse>
-    kUpdateSequenceMethod{{220}, PeerRole::kAdmin};
-inline constexpr ProtobufMethod<pb::ReadSequencesRequest, pb::ReadSequencesResponse>
-    kReadSequencesMethod{{221}, PeerRole::kReadOnly};
-inline constexpr ProtobufMethod<pb::ResolveTransactionRequest, pb::ResolveTransactionResponse>
-    kResolveTransactionMethod{{222}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::WaitForDdlRequest, pb::WaitForDdlResponse> kWaitForDdlMethod{
-    {223}, PeerRole::kAdmin, kChangeCatalogMethod.max_server_wait};
-inline constexpr ProtobufMethod<pb::LocateTabletsRequest, pb::LocateTabletsResponse>
-    kLocateTabletsMethod{{224}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::MarkRedundantDdlRequest, pb::MarkRedundantDdlResponse>
-    kMarkRedundantDdlMethod{{226}, PeerRole::kAdmin};
-inline constexpr ProtobufMethod<pb::SaveRemovedProducersRequest, pb::SaveRemovedProducersResponse>
-    kSaveRemovedProducersMethod{{230}, PeerRole::kServer};
-inline constexpr ProtobufMethod<pb::GetRemovedProducerRequest, pb::GetRemovedProducerResponse>
-    kGetRemovedProducerMethod{{231}, PeerRole::kReadOnly};
-inline constexpr ProtobufMethod<pb::ExpandTablesRequest, pb::ExpandTablesResponse>
-    kExpandTablesMethod{{235}, PeerRole::kReadWrite};
-/// The longest that a bulk load waits for kExpandTablesMethod.
-inline constexpr Duration kMaxExpansionWait = std::chrono::seconds(5);
-/// Served by tablet servers, which respond with a pb::ListMastersResponse.
-inline constexpr RpcMethod kListKnownMastersMethod{249};
-/// A one-way pb::ExecuteCommandsRequest, served by tablet servers.
-inline constexpr RpcMethod kExecuteCommandsMethod{250};
 
 /// Sends each call to the leading master, and retries across the masters until a timeout.
 /// Thread ownership: the event loop. Destroying it discards the pending callbacks.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/check.h"
+#include "protocol/catalog_change_methods.h"
 #include "sim/simulation.h"
 
 namespace nyala {

@@ -1,9 +1,9 @@
-// Conversions between the messages of master.proto and the types of src/common.
+// Conversions between the masters' messages and the types of src/common.
 #pragma once
 
 #include "common/data/partition.h"
 #include "common/transaction_id.h"
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 namespace nyala {
 

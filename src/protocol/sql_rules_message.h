@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/data/schema.h"
-#include "protocol/master.pb.h"
+#include "protocol/table_metadata.pb.h"
 
 namespace nyala {
 

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/heartbeat_methods.h"
+#include "protocol/master_discovery_methods.h"
 #include "server/heartbeat/command_executor.h"
 #include "server/identity/start_check.h"
 #include "server/identity/trust_disk.h"

@@ -5,7 +5,7 @@
 #include <memory>
 #include <string>
 
-#include "protocol/master.pb.h"
+#include "protocol/heartbeat.pb.h"
 #include "server/server.h"
 #include "server/timestamp_membership.h"
 

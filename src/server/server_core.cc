@@ -83,8 +83,6 @@ Result<void> ServerCore::open_host() {
   };
   host_options.get_disk_generation = [this] { return directory_.get_identity().disk_generation(); };
   host_options.get_member_disk_generation = [this](ServerId server_id) -> uint64_t {
-    if (!environment_.get_version_gate().is_feature_enabled(Feature::kLoggedDiskGenerations))
-      return 0;
     return server_id == get_server_id() ? directory_.get_identity().disk_generation()
                                         : stale_disk_detector_.get_disk_generation(server_id);
   };

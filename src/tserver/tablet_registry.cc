@@ -159,7 +159,6 @@ size_t TabletRegistry::get_mark_capacity_bytes() const {
 
 // Every tablet may split at once, and the parents of several generations are retained.
 size_t TabletRegistry::get_inherited_mark_bytes() const {
-  if (!environment_.get_version_gate().is_feature_enabled(Feature::kMarkEviction)) return SIZE_MAX;
   return std::max(budget_.get_mark_bytes() / (4 * (tablets_.size() + 1)), RowMarks::kMinSizeBytes);
 }
 

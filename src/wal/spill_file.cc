@@ -28,7 +28,7 @@ constexpr size_t kWriteBufferBytes = 1 << 20;
 
 /// Fills the offsets of `spill`, and returns the size of the file.
 Result<uint64_t> write_records(File& file, std::span<const RecordLocation> locations,
-                               SpillFile& spill) {
+                               WalSpillFile& spill) {
   uint64_t file_bytes = 0;
   std::string bytes;
   ByteWriter writer(bytes);
@@ -51,7 +51,7 @@ Result<std::shared_ptr<LogFile>> write_new_file(FileSystem& file_system,
                                                 const std::string& directory,
                                                 const std::string& temporary_path, std::string path,
                                                 std::span<const RecordLocation> locations,
-                                                SpillFile& spill) {
+                                                WalSpillFile& spill) {
   ASSIGN_OR_RETURN(auto file, file_system.open_file(temporary_path, OpenMode::kCreate));
   ASSIGN_OR_RETURN(const uint64_t size_bytes, write_records(*file, locations, spill));
   RETURN_IF_ERROR(file->sync_data());
@@ -62,17 +62,18 @@ Result<std::shared_ptr<LogFile>> write_new_file(FileSystem& file_system,
 
 }  // namespace
 
-RecordLocation SpillFile::locate_record(WalPosition position) const {
+RecordLocation WalSpillFile::locate_record(WalPosition position) const {
   const auto found = std::ranges::lower_bound(positions, position);
   NYALA_CHECK(found != positions.end() && *found == position, "position={} path={}", position,
               log_file->path);
   return {log_file, offsets[found - positions.begin()], get_record_seed(kSpillSalt, position)};
 }
 
-Result<SpillFile> write_spill_file(FileSystem& file_system, const std::string& directory,
-                                   WalPosition segment_position, std::vector<WalPosition> positions,
-                                   std::span<const RecordLocation> locations) {
-  SpillFile spill{.positions = std::move(positions)};
+Result<WalSpillFile> write_spill_file(FileSystem& file_system, const std::string& directory,
+                                      WalPosition segment_position,
+                                      std::vector<WalPosition> positions,
+                                      std::span<const RecordLocation> locations) {
+  WalSpillFile spill{.positions = std::move(positions)};
   const std::string temporary_path = directory + "/incomplete-spill";
   const std::string path =
       fmt::format("{}/{}{:020}", directory, kSpillFilePrefix, segment_position.value);
@@ -94,10 +95,10 @@ std::optional<WalPosition> parse_spill_file_name(std::string_view name) {
   return std::nullopt;
 }
 
-Result<SpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
-                                  const RecordVisitor& visit_record) {
+Result<WalSpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
+                                     const RecordVisitor& visit_record) {
   ASSIGN_OR_RETURN(const std::string bytes, read_log_file(*log_file, log_file->size_bytes));
-  SpillFile spill{.log_file = std::move(log_file)};
+  WalSpillFile spill{.log_file = std::move(log_file)};
   ByteReader reader(bytes);
   const auto header = reader.read_fixed<SpillHeader>();
   if (header.magic != kSpillMagic || header.format_version != kSpillFormatVersion) {

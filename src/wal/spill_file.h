@@ -8,7 +8,7 @@
 
 namespace nyala {
 
-struct SpillFile {
+struct WalSpillFile {
   std::shared_ptr<LogFile> log_file;
   /// Ascending and not empty. Record i is at offsets[i].
   std::vector<WalPosition> positions;
@@ -20,15 +20,16 @@ struct SpillFile {
 
 /// Copies the records at `locations`, whose positions are `positions`, to a new file in
 /// `directory`, atomically and durably. The file is named after `segment_position`. Blocks.
-Result<SpillFile> write_spill_file(FileSystem& file_system, const std::string& directory,
-                                   WalPosition segment_position, std::vector<WalPosition> positions,
-                                   std::span<const RecordLocation> locations);
+Result<WalSpillFile> write_spill_file(FileSystem& file_system, const std::string& directory,
+                                      WalPosition segment_position,
+                                      std::vector<WalPosition> positions,
+                                      std::span<const RecordLocation> locations);
 
 /// Returns the position in the name of a complete spill file, or nothing for any other name.
 std::optional<WalPosition> parse_spill_file_name(std::string_view name);
 
 /// Passes every record to `visit_record`. Errors: kCorruption, kIoError.
-Result<SpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
-                                  const RecordVisitor& visit_record);
+Result<WalSpillFile> read_spill_file(std::shared_ptr<LogFile> log_file,
+                                     const RecordVisitor& visit_record);
 
 }  // namespace nyala

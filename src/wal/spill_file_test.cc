@@ -53,7 +53,7 @@ class SingleFileSystem final : public FileSystem {
   std::shared_ptr<File> file_;
 };
 
-TEST(SpillFile, buffers_only_part_of_a_segment) {
+TEST(WalSpillFile, buffers_only_part_of_a_segment) {
   constexpr size_t kRecordCount = 100;
   const auto make_contents = [](size_t index) { return fmt::format("{:200000}", index); };
   const auto simulation = Simulation::create_simulation({.seed = 1});
@@ -75,9 +75,9 @@ TEST(SpillFile, buffers_only_part_of_a_segment) {
   const auto output =
       std::make_shared<MeasuredFile>(check_ok(files.open_file("/spill", OpenMode::kCreate)));
   SingleFileSystem output_files(output);
-  const SpillFile spill = check_ok(write_spill_file(output_files, "", {}, positions, locations));
+  const WalSpillFile spill = check_ok(write_spill_file(output_files, "", {}, positions, locations));
   EXPECT_LT(output->max_write_bytes, 2 << 20);
-  const SpillFile reopened = check_ok(read_spill_file(
+  const WalSpillFile reopened = check_ok(read_spill_file(
       spill.log_file, [](WalPosition, std::string_view) { return Result<void>(); }));
   EXPECT_EQ(spill.offsets, reopened.offsets);
   for (size_t index = 0; index < kRecordCount; ++index) {

@@ -222,7 +222,7 @@ Result<RecoveredLog> recover_log(FileSystem& file_system, const std::string& dir
       continue;
     }
     ASSIGN_OR_RETURN(auto log_file, open_log_file(file_system, std::move(path)));
-    ASSIGN_OR_RETURN(SpillFile spill_file, read_spill_file(std::move(log_file), visit_record));
+    ASSIGN_OR_RETURN(WalSpillFile spill_file, read_spill_file(std::move(log_file), visit_record));
     log.spill_files.push_back(std::move(spill_file));
   }
   RETURN_IF_ERROR(replay_segments(log.segments, log_range, visit_record));

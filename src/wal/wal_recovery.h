@@ -35,7 +35,7 @@ struct Segment {
 struct RecoveredLog {
   /// Contiguous and ascending.
   std::deque<Segment> segments;
-  std::vector<SpillFile> spill_files;
+  std::vector<WalSpillFile> spill_files;
   /// The files that hold nothing needed. They must be removed, durably, before the next write.
   std::vector<std::string> unused_paths;
   /// A segment file that can be reused, so that a start needs no free space. May be null.

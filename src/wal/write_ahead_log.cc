@@ -309,7 +309,7 @@ RecordLocation WriteAheadLog::locate_record(WalPosition position) const {
             get_record_seed(segment.get_salt(position), position)};
   }
   const auto spill_file = std::ranges::lower_bound(
-      spill_files_, position, {}, [](const SpillFile& file) { return file.positions.back(); });
+      spill_files_, position, {}, [](const WalSpillFile& file) { return file.positions.back(); });
   NYALA_CHECK(spill_file != spill_files_.end(), "position={} was released", position);
   return spill_file->locate_record(position);
 }
@@ -322,7 +322,7 @@ void WriteAheadLog::spill_records(std::vector<WalPosition> positions,
       TaskPriority::kMaintenance,
       [this, segment_position = start_position_, positions = std::move(positions),
        locations = std::move(locations), on_done = std::move(on_done)]() mutable {
-        Result<SpillFile> written =
+        Result<WalSpillFile> written =
             write_spill_file(environment_.get_file_system(), options_.directory, segment_position,
                              std::move(positions), locations);
         locations.clear();

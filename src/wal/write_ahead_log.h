@@ -86,7 +86,7 @@ class WriteAheadLog {
                      std::move_only_function<void(Result<void>)> on_done);
   /// Requires two segments. The file is reused once the records appended so far are durable.
   void release_oldest_segment();
-  const std::vector<SpillFile>& get_spill_files() const { return spill_files_; }
+  const std::vector<WalSpillFile>& get_spill_files() const { return spill_files_; }
   /// The file is removed once the records appended so far are durable.
   void release_spill_file(size_t index);
 
@@ -117,7 +117,7 @@ class WriteAheadLog {
   const WalOptions options_;
   const uint64_t salt_;
   std::deque<Segment> segments_;
-  std::vector<SpillFile> spill_files_;
+  std::vector<WalSpillFile> spill_files_;
   SegmentPool pool_;
   uint64_t segment_bytes_;
   bool are_segments_zero_filled_ = true;

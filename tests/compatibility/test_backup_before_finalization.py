@@ -1,4 +1,4 @@
-"""Until an upgrade is finalized, a manifest has no field that 0.5.0 would reject."""
+"""Until an upgrade is finalized, a manifest has no field that 0.6.0 would reject."""
 
 import json
 from pathlib import Path
@@ -10,7 +10,7 @@ pytestmark = pytest.mark.slow
 
 MANIFEST_HEADER_BYTES = 16
 # The fields of BackupManifest and of the messages that it contains.
-FIELD_NAMES_PATH = Path(__file__).with_name("manifest-fields-0.5.0.txt")
+FIELD_NAMES_PATH = Path(__file__).with_name("manifest-fields-0.6.0.txt")
 STATEMENTS = """
     CREATE TABLE saved (id serial, day int, note varchar(5)) PARTITION BY RANGE (day)
     CREATE TABLE saved_part PARTITION OF saved FOR VALUES FROM (0) TO (9)
@@ -27,7 +27,7 @@ STATEMENTS = """
 def test_manifest_has_only_fields_of_the_previous_release(
     network_namespace, create_cluster, tmp_path
 ):
-    cluster = create_stopped_cluster(create_cluster, "0.5.0")
+    cluster = create_stopped_cluster(create_cluster, "0.6.0")
     cluster.start_cluster()
     session = cluster.open_connection()
     for statement in STATEMENTS.strip().splitlines():

@@ -1,4 +1,4 @@
-"""Until an upgrade is finalized, gateways do not use the DDL queue, which 0.5.0's masters lack."""
+"""Gateways use the DDL queue also while an upgrade is not finalized."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -31,8 +31,8 @@ def run_ddl_beside_migration(cluster, port):
             migration.result()
 
 
-def test_ddl_is_queued_only_after_finalization(network_namespace, create_cluster, tmp_path):
-    cluster = create_stopped_cluster(create_cluster, "0.5.0")
+def test_ddl_is_queued_before_finalization(network_namespace, create_cluster, tmp_path):
+    cluster = create_stopped_cluster(create_cluster, "0.6.0")
     cluster.start_cluster()
     cluster.open_connection("gateway-0").execute("CREATE TABLE held (id int)")
     credentials = cluster.directory / "credentials"
@@ -45,8 +45,6 @@ def test_ddl_is_queued_only_after_finalization(network_namespace, create_cluster
                 f"--credentials={credentials}/admin",
                 f"--password-file={credentials}/gateway_password",
             )
-        assert run_ddl_beside_migration(cluster, port) == "CREATE VIEW"
-        cluster.run_command("upgrade", "finalize")
-        wait_until(lambda: run_ddl_beside_migration(cluster, port) == "55P03")
+        assert run_ddl_beside_migration(cluster, port) == "55P03"
     finally:
         run_nyala("gateway", "stop", directory_flag)

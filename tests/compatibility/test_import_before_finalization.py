@@ -1,4 +1,4 @@
-"""Until an upgrade is finalized, only the name of a table shows an import its rewrite."""
+"""An import recognizes the rewrite of its table, before and after an upgrade is finalized."""
 
 import subprocess
 
@@ -35,7 +35,7 @@ def test_a_repetition_after_a_rewrite_is_rejected(
     network_namespace, create_cluster, tmp_path, monkeypatch
 ):
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    cluster = create_stopped_cluster(create_cluster, "0.5.0")
+    cluster = create_stopped_cluster(create_cluster, "0.6.0")
     cluster.start_cluster()
     session = cluster.open_connection()
     arguments = leave_unfinished_import(cluster, session, tmp_path)

@@ -5,7 +5,6 @@ import subprocess
 import pytest
 from cluster_control import BUILD_DIRECTORY
 from compatibility.test_import_before_finalization import leave_unfinished_import
-from compatibility.test_stored_cluster import create_stopped_cluster
 from known_bugs.marks import assert_equal, deterministic_bug
 
 ROW_COUNT = 2_000_000
@@ -28,24 +27,6 @@ def test_killed_import_is_repeated_on_another_machine(create_cluster, tmp_path, 
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "second_machine"))
     cluster.run_command(*arguments)
     assert_equal((ROW_COUNT,), session.execute("SELECT count(*) FROM t").fetchone())
-
-
-@pytest.mark.slow
-@deterministic_bug
-def test_import_is_repeated_after_a_rename_and_a_rewrite_before_finalization(
-    runtime_directory, network_namespace, create_cluster, tmp_path, monkeypatch
-):
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    cluster = create_stopped_cluster(create_cluster, "0.5.0")
-    cluster.start_cluster()
-    session = cluster.open_connection()
-    arguments = leave_unfinished_import(cluster, session, tmp_path)
-    session.execute("ALTER TABLE imported RENAME TO renamed")
-    session.execute("ALTER TABLE renamed ALTER id TYPE bigint")
-    cluster.run_command("import", "renamed", *arguments[2:], check=False)
-    assert_equal(
-        (0,), session.execute("SELECT count(*) - count(DISTINCT id) FROM renamed").fetchone()
-    )
 
 
 @pytest.mark.slow

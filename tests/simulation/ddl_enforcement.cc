@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "protocol/catalog_change_methods.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/master_client.h"
 
 namespace nyala::simulation {

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "io/resource_errors.h"
+#include "protocol/cluster_admin_methods.h"
 
 namespace nyala::simulation {
 namespace {

@@ -12,6 +12,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/cluster_admin.pb.h"
 #include "protocol/master_client.h"
 #include "simulation/client_host.h"
 #include "support/harness/simulated_cluster.h"

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/master_client.h"
 #include "protocol/master_conversion.h"
 

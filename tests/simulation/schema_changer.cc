@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/catalog_change_methods.h"
 #include "protocol/master_conversion.h"
 #include "simulation/test_table.h"
 

@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/catalog_change.pb.h"
 #include "protocol/master_client.h"
 #include "simulation/workload.h"
 

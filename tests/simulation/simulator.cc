@@ -10,6 +10,8 @@
 
 #include "client/cluster_check.h"
 #include "common/check.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/transaction_protocol.h"
 #include "simulation/ddl_enforcement.h"
 #include "simulation/fault_injector.h"

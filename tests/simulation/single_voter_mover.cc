@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/cluster_admin_methods.h"
+
 namespace nyala::simulation {
 
 using namespace std::chrono_literals;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "io/lifetime.h"
+#include "protocol/cluster_admin.pb.h"
 #include "protocol/master_client.h"
 #include "simulation/workload.h"
 #include "support/harness/simulated_cluster.h"

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/catalog_change_methods.h"
 #include "protocol/master_client.h"
 
 namespace nyala::simulation {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/cluster_admin_methods.h"
 #include "simulation/fault_injector.h"
 
 namespace nyala::simulation {

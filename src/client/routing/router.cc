@@ -6,6 +6,8 @@
 
 #include "client/master_call.h"
 #include "client/routing/split_routes.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
 
 namespace nyala::client_internal {
 namespace {

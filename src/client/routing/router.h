@@ -17,6 +17,10 @@
 #include "client/table.h"
 #include "protocol/master_client.h"
 
+namespace nyala::pb {
+class GetTableRequest;
+}
+
 namespace nyala::client_internal {
 
 struct RemoteTable;

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "client/routing/router.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala::client_internal {
 namespace {

@@ -6,6 +6,8 @@
 #include "client/transaction/step_fan_out.h"
 #include "common/check.h"
 #include "common/limits.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/master_conversion.h"
 
 namespace nyala {

@@ -5,6 +5,7 @@
 #include "client/context.h"
 #include "common/check.h"
 #include "protocol/master_conversion.h"
+#include "protocol/removed_producer_methods.h"
 
 namespace nyala::client_internal {
 namespace {

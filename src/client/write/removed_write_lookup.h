@@ -3,6 +3,7 @@
 
 #include "client/write/submission.h"
 #include "protocol/archive_protocol.h"
+#include "protocol/removed_producer.pb.h"
 
 namespace nyala::client_internal {
 

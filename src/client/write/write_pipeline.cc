@@ -7,8 +7,10 @@
 #include "client/write/batch_preparation.h"
 #include "client/write/operation_division.h"
 #include "client/write/removed_write_lookup.h"
+#include "client/write/write_features.h"
 #include "common/version_gate.h"
 #include "protocol/closed_tablet_error.h"
+#include "protocol/removed_producer_methods.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -385,7 +387,7 @@ void WritePipeline::add_submission(const std::shared_ptr<SessionState>& session,
 
 void WritePipeline::start_binding(Submission& submission) {
   const VersionGate& gate = context_.environment.get_version_gate();
-  set_fingerprints(submission, gate.is_feature_enabled(Feature::kTaggedFingerprints));
+  set_fingerprints(submission, gate.is_feature_enabled(kTaggedFingerprintsFeature));
   hold_submission(submission);
   send_binding(submission, submission.routes);
 }

@@ -129,7 +129,7 @@ struct WriteSpec {
   /// inserted after unchanged_since. ScanPlan::absent_since then tells whether it was this one.
   bool checks_purged_keys = false;
   /// An insert or upsert is not skipped for a tombstone of its own version. Requires
-  /// Feature::kTombstoneReplacement.
+  /// kTombstoneReplacementFeature.
   bool replaces_equal_tombstone = false;
   /// If set, an update or delete gives kNotFound for a row that was inserted after this snapshot.
   Timestamp inserted_by;

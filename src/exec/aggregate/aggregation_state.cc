@@ -222,7 +222,7 @@ Result<void> AggregationState::merge_state(ByteReader& reader) {
 }
 
 Result<void> AggregationState::merge_filtered_result(std::string_view partial_result,
-                                                     std::span<const KeyFilter> filters) {
+                                                     std::span<const GroupKeyFilter> filters) {
   // An empty pruning record does not depend on the groups.
   NYALA_CHECK(!pruning_record_ || pruning_record_->is_empty());
   ByteReader reader(partial_result);

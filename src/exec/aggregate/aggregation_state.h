@@ -61,7 +61,7 @@ class AggregationState final : public ResultState {
   /// key for each filter, and no allows_group_pruning. Requires
   /// that no group has been dropped.
   Result<void> merge_filtered_result(std::string_view partial_result,
-                                     std::span<const KeyFilter> filters);
+                                     std::span<const GroupKeyFilter> filters);
 
   size_t get_group_count() const { return grouping_.get_group_count(); }
   Result<ColumnBatch> take_result() override;

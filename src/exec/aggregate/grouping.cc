@@ -8,7 +8,7 @@ namespace nyala::exec {
 namespace {
 
 /// Reads one key of group_count groups, and clears the bits of those that `filter` rejects.
-void filter_groups(ByteReader& reader, const KeyFilter& filter, size_t group_count,
+void filter_groups(ByteReader& reader, const GroupKeyFilter& filter, size_t group_count,
                    std::span<uint64_t> accepted_groups) {
   absl::InlinedVector<int64_t, 8> accepted_codes;
   if (get_physical_type(filter.type) == PhysicalType::kBytes) {
@@ -120,7 +120,7 @@ void Grouping::keep_groups(std::span<const uint32_t> groups) {
   add_keys(source_keys, groups.size(), unused_reader);
 }
 
-void Grouping::keep_accepted_groups(size_t key_index, const KeyFilter& filter,
+void Grouping::keep_accepted_groups(size_t key_index, const GroupKeyFilter& filter,
                                     std::vector<uint32_t>& groups) const {
   const GroupIndex::KeyColumn& column = index_->get_key_column(key_index);
   std::erase_if(groups, [&](uint32_t group) {
@@ -172,7 +172,8 @@ void Grouping::take_keys(ByteWriter& writer) {
   index_.emplace(keys_.size(), memory_limit_bytes_);
 }
 
-std::vector<uint32_t> Grouping::merge_keys(ByteReader& reader, std::span<const KeyFilter> filters) {
+std::vector<uint32_t> Grouping::merge_keys(ByteReader& reader,
+                                           std::span<const GroupKeyFilter> filters) {
   if (!index_ && filters.empty()) return {1};
   const size_t group_count = reader.read_count();
   std::vector<SourceKey> source_keys;
@@ -182,7 +183,7 @@ std::vector<uint32_t> Grouping::merge_keys(ByteReader& reader, std::span<const K
   }
   if (filters.empty()) return add_keys(source_keys, group_count, reader);
   std::vector<uint64_t> accepted_groups(count_words(group_count), ~uint64_t{0});
-  for (const KeyFilter& filter : filters)
+  for (const GroupKeyFilter& filter : filters)
     filter_groups(reader, filter, group_count, accepted_groups);
   if (index_) return add_keys(source_keys, group_count, reader, accepted_groups.data());
   std::vector<uint32_t> groups(group_count);

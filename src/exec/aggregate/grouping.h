@@ -14,7 +14,7 @@
 namespace nyala::exec {
 
 /// Selects groups by a key of physical type kInt64 or kBytes.
-struct KeyFilter {
+struct GroupKeyFilter {
   Type type;
   std::span<const Value> accepted_values;
 };
@@ -40,7 +40,7 @@ class Grouping {
   /// Removes all but the ascending `groups`, which become groups 1 and up. Requires keys.
   void keep_groups(std::span<const uint32_t> groups);
   /// Removes those of `groups` whose key at key_index fails `filter`.
-  void keep_accepted_groups(size_t key_index, const KeyFilter& filter,
+  void keep_accepted_groups(size_t key_index, const GroupKeyFilter& filter,
                             std::vector<uint32_t>& groups) const;
   /// Writes the keys of `groups`, in the format of take_keys.
   void write_keys(std::span<const uint32_t> groups, ByteWriter& writer) const;
@@ -49,7 +49,8 @@ class Grouping {
   /// Adds such keys, and returns the local group of each. Malformed input fails `reader`. The
   /// source has one further key for each of `filters`, and the groups that those reject get group
   /// 0.
-  std::vector<uint32_t> merge_keys(ByteReader& reader, std::span<const KeyFilter> filters = {});
+  std::vector<uint32_t> merge_keys(ByteReader& reader,
+                                   std::span<const GroupKeyFilter> filters = {});
   /// The bytes of the strings that append_keys copies. Groups can share one string of the state.
   size_t count_string_bytes(size_t key_index, std::span<const uint32_t> groups) const;
   void append_keys(size_t key_index, std::span<const uint32_t> groups, Column& column) const;

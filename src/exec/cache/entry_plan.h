@@ -28,7 +28,7 @@ class EntryPlan {
   std::string encode_key(TableId table_id) const;
 
   const ScanPlan& get_plan() const { return plan_; }
-  std::span<const KeyFilter> get_slice_filters() const { return slice_filters_; }
+  std::span<const GroupKeyFilter> get_slice_filters() const { return slice_filters_; }
   /// Returns the plan of the executors that build entries.
   std::shared_ptr<const CompiledPlan> compile_build_plan() const;
   /// Requires entries with disjoint blocks.
@@ -45,7 +45,7 @@ class EntryPlan {
   /// Its projections end with one column per slice filter.
   ScanPlan plan_;
   /// One for each slicing conjunct.
-  std::vector<KeyFilter> slice_filters_;
+  std::vector<GroupKeyFilter> slice_filters_;
 };
 
 }  // namespace nyala::exec

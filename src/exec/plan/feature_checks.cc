@@ -2,6 +2,7 @@
 #include "exec/plan/feature_checks.h"
 
 #include "common/data/row_program.h"
+#include "exec/plan/plan_features.h"
 
 namespace nyala {
 namespace {
@@ -31,7 +32,7 @@ Feature get_feature(ExpressionKind kind) {
     case kSplitPart:
     case kTrim:
     case kReplaceText:
-      return Feature::kTextExpressions;
+      return kTextExpressionsFeature;
     case kColumn:
     case kConstant:
     case kEqual:
@@ -67,7 +68,7 @@ Feature get_feature(ExpressionKind kind) {
     case kMathFunction:
       break;
   }
-  return Feature::kScalarExpressions;
+  return kScalarExpressionsFeature;
 }
 
 Feature get_feature(AggregateKind kind) {
@@ -83,7 +84,7 @@ Feature get_feature(AggregateKind kind) {
     case kIntervalSum:
       break;
   }
-  return Feature::kBasicAggregates;
+  return kBasicAggregatesFeature;
 }
 
 Result<void> check_expression(const VersionGate& gate, const Expression& expression) {
@@ -131,7 +132,7 @@ Result<void> check_operation_features(const VersionGate& gate, std::string_view 
   reader.reset_input(operations);
   while (reader.advance_run()) {
     if (reader.get_spec().replaces_equal_tombstone)
-      RETURN_IF_ERROR(gate.check_feature(Feature::kTombstoneReplacement));
+      RETURN_IF_ERROR(gate.check_feature(kTombstoneReplacementFeature));
     if (!reader.get_spec().program.empty()) {
       ASSIGN_OR_RETURN(const auto program, decode_row_program(reader.get_spec().program));
       RETURN_IF_ERROR(check_program(gate, *program));

@@ -210,7 +210,7 @@ uint64_t AggregateView::get_max_margin_row_count() const {
 Result<std::string> AggregateView::encode_result(const ViewPlan& plan,
                                                  bool may_prune_groups) const {
   const ScanPlan& scan_plan = plan.get_scan_plan();
-  const std::span<const KeyFilter> filters = plan.get_entry_plan().get_slice_filters();
+  const std::span<const GroupKeyFilter> filters = plan.get_entry_plan().get_slice_filters();
   std::vector<uint32_t> groups = aggregation_.list_groups(filters);
   const bool prunes_groups = scan_plan.allows_group_pruning && may_prune_groups;
   if (filters.empty() && prunes_groups == scan_plan.allows_group_pruning &&

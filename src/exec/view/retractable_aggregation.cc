@@ -157,7 +157,7 @@ Result<void> RetractableAggregation::merge_aggregation(const RetractableAggregat
 }
 
 std::vector<uint32_t> RetractableAggregation::list_groups(
-    std::span<const KeyFilter> filters) const {
+    std::span<const GroupKeyFilter> filters) const {
   if (keys_.empty()) return {1};
   std::vector<uint32_t> groups(get_group_count());
   size_t count = 0;

@@ -36,7 +36,7 @@ class RetractableAggregation {
 
   /// Returns the groups that have a row and whose last keys pass `filters`, ascending. A plan
   /// without keys always has its group.
-  std::vector<uint32_t> list_groups(std::span<const KeyFilter> filters) const;
+  std::vector<uint32_t> list_groups(std::span<const GroupKeyFilter> filters) const;
   /// Returns a partial result with `groups`. If
   /// `pruned_plan` is not null, the result is pruned for its order and limit.
   std::string encode_groups(std::vector<uint32_t> groups, const ScanPlan* pruned_plan,

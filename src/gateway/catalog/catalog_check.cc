@@ -18,6 +18,7 @@
 #include "gateway/shared_state.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "io/backoff.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {

@@ -8,6 +8,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/gateway_transaction.h"
+#include "protocol/catalog_read_methods.h"
 
 extern "C" {
 #include <catalog/index.h>

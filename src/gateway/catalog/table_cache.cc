@@ -14,6 +14,8 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/data_directory.h"
 #include "gateway/shared_state.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
 
 namespace nyala {
 

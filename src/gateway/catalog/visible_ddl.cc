@@ -17,6 +17,7 @@
 #include "gateway/postgres/after_commit.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/snapshot.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {

@@ -15,6 +15,7 @@
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/table_reads.h"
+#include "protocol/catalog_change_methods.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
@@ -279,8 +280,8 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
   Timestamp lock_time = locks.get_lock_time(relation_id, tablets.range, /*includes_views=*/true);
   if (lock_time != kMaxTimestamp && !is_replacing_removal(state_->request, change, relation_id)) {
     // Tablets that do not answer must be removable, and direct writers may pass a view's lock.
-    // They may be unable to vote, as may a full server of 0.5.0, but that does not justify deleting
-    // a write that PostgreSQL would have stored elsewhere.
+    // They may be unable to vote, but that does not justify deleting a write that PostgreSQL would
+    // have stored elsewhere.
     TableReservation& reservation = get_transaction().get_reservation();
     const bool is_checked =
         reservation.has_reserved(tablets) ||

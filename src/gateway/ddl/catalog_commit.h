@@ -11,7 +11,7 @@
 
 #include "gateway/transaction/pending_ddl.h"
 #include "gateway/transaction/table_reservation.h"
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 namespace nyala {
 

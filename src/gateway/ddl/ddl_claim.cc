@@ -93,13 +93,8 @@ pb::QueueDdlResponse send_request(const pb::QueueDdlRequest& request, Duration t
 
 }  // namespace
 
-bool is_ddl_queue_enabled() {
-  const MasterClient& masters = get_backend_client().get_async_client().get_master_client();
-  return masters.get_version_gate().are_all_features_enabled();
-}
-
 bool try_claim_ddl(uint64_t claim_id, bool changes_only_tablets) {
-  if (!AmRegularBackendProcess() || !is_ddl_queue_enabled()) return true;
+  if (!AmRegularBackendProcess()) return true;
   pb::QueueDdlRequest request = make_request(claim_id, MyProc);
   request.set_changes_only_tablets(changes_only_tablets);
   if (send_request(request, kMasterTimeout).must_wait()) return false;

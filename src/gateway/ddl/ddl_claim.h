@@ -9,9 +9,6 @@
 
 namespace nyala {
 
-/// False until an upgrade is finalized, because older masters lack the queue, and until this
-/// backend has had a response from the cluster.
-bool is_ddl_queue_enabled();
 /// Asks whether the transaction `claim_id` may begin, and if so publishes its claim. Requires the
 /// DDL lock, which the caller must release before it waits and asks again.
 bool try_claim_ddl(uint64_t claim_id, bool changes_only_tablets);

@@ -26,6 +26,8 @@
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/table_reads.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
 
@@ -297,8 +299,6 @@ void begin_ddl(bool changes_only_tablets) {
   get_ddl().has_started = true;
   if (!changes_only_tablets) widen_ddl_claim();
   if (has_pending_ddl()) return;
-  // The response has the cluster version.
-  if (!is_ddl_queue_enabled()) fetch_last_position();
   const uint64_t claim_id = generate_request_id();
   bool is_queued = false;
   const absl::Cleanup leave_queue = [&] {

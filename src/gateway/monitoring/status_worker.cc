@@ -2,6 +2,7 @@
 #include "gateway/monitoring/gateway_metrics.h"
 #include "gateway/monitoring/session_activity.h"
 #include "protocol/console_methods.h"
+#include "protocol/master_discovery_methods.h"
 #include "protocol/version_methods.h"
 
 #include "gateway/monitoring/status_worker.h"

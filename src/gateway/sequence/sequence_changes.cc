@@ -1,4 +1,4 @@
-#include "protocol/master.pb.h"
+#include "protocol/table_metadata.pb.h"
 
 #include "gateway/sequence/sequence_changes.h"
 

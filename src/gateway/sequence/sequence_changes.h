@@ -13,6 +13,7 @@
 
 #include "gateway/sequence/sequence_lock.h"
 #include "gateway/sequence/sequence_values.h"
+#include "protocol/sequence.pb.h"
 
 namespace nyala {
 

@@ -10,7 +10,9 @@
 #include "gateway/sequence/sequence_values.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/commit.h"
+#include "protocol/catalog_change_methods.h"
 #include "protocol/ddl_entry.h"
+#include "protocol/sequence_methods.h"
 
 namespace nyala {
 namespace {

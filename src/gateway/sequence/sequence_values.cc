@@ -21,6 +21,7 @@
 #include "gateway/shared_state.h"
 #include "gateway/transaction/commit.h"
 #include "protocol/ddl_payload.h"
+#include "protocol/sequence_methods.h"
 
 extern "C" {
 #include <catalog/pg_authid_d.h>

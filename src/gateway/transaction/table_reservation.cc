@@ -1,4 +1,3 @@
-#include "client/master_call.h"
 
 #include "gateway/transaction/table_reservation.h"
 
@@ -17,26 +16,6 @@ namespace {
 
 /// Each change of the reservation costs a log entry on all its tablets.
 constexpr size_t kMaxEntryCount = 64;
-constexpr Duration kStatusTimeout = std::chrono::seconds(3);
-
-/// True if a tablet server is full while an upgrade is not finalized. One of 0.5.0 then answers a
-/// reservation, but cannot log a vote.
-bool has_full_old_server() {
-  const MasterClient& masters = get_backend_client().get_async_client().get_master_client();
-  if (masters.get_version_gate().are_all_features_enabled()) return false;
-  pb::GetClusterStatusRequest request;
-  request.set_includes_metrics(true);
-  request.set_accepts_missing_reports(true);
-  const auto status =
-      call_master(get_backend_client(), kGetClusterStatusMethod, request, kStatusTimeout);
-  const auto reports_full_disk = [](const pb::Metric& metric) {
-    return metric.name() == "nyala_disk_full" && metric.value() != 0;
-  };
-  return status && std::ranges::any_of(status->servers(), [&](const pb::ServerStatus& server) {
-           return server.is_live() && (server.is_memory_full() ||
-                                       std::ranges::any_of(server.metrics(), reports_full_disk));
-         });
-}
 
 }  // namespace
 
@@ -92,16 +71,10 @@ bool TableReservation::has_table(TableId id) const {
                              [&](const Entry& entry) { return entry.tablets.table_id == id; });
 }
 
-bool TableReservation::has_answered(const TableTablets& tablets) const {
+bool TableReservation::has_reserved(const TableTablets& tablets) const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
     return entry.table != nullptr && entry.tablets.contains_tablets(tablets);
   });
-}
-
-bool TableReservation::has_reserved(const TableTablets& tablets) {
-  if (!has_answered(tablets)) return false;
-  if (!has_full_old_server_) has_full_old_server_ = has_full_old_server();
-  return !*has_full_old_server_;
 }
 
 void TableReservation::discard_subtransaction(SubTransactionId subtransaction_id) {
@@ -118,7 +91,6 @@ void TableReservation::discard_subtransaction(SubTransactionId subtransaction_id
 }
 
 void TableReservation::add_entries(std::span<const TableTablets> tablets, bool is_provisional) {
-  if (entries_.empty()) has_full_old_server_.reset();
   for (const TableTablets& added : tablets) {
     const auto existing = std::ranges::find_if(
         entries_, [&](const Entry& entry) { return entry.tablets.contains_tablets(added); });

@@ -41,11 +41,9 @@ class TableReservation {
   void release_unlocked_table(Oid relation_id);
   /// The same for all provisional tablets, before a statement that may lock any table.
   void release_provisional_tables();
-  /// True if the tablets have answered, and are expected to vote. Their reservation may have lapsed
-  /// since.
-  bool has_reserved(const TableTablets& tablets);
-  /// These raise no error.
-  bool has_answered(const TableTablets& tablets) const;
+  /// These raise no error. has_reserved is true if the tablets have answered, and are expected to
+  /// vote. Their reservation may have lapsed since.
+  bool has_reserved(const TableTablets& tablets) const;
   bool is_empty() const { return entries_.empty(); }
   bool has_table(TableId id) const;
   /// Releases the tablets of a subtransaction and all later ones. A writer that takes over one of
@@ -68,8 +66,6 @@ class TableReservation {
   void send_reservation(size_t first_new_index);
 
   std::vector<Entry> entries_;
-  /// Fetched at most once for each transaction, so that has_reserved is consistent.
-  std::optional<bool> has_full_old_server_;
 };
 
 }  // namespace nyala

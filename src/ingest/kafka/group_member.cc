@@ -274,9 +274,8 @@ Result<void> run_group_member(const IngestContext& context, const KafkaOptions& 
   while (!context.is_stop_requested()) {
     KafkaProperties group_properties = properties;
     std::string& group_id = group_properties["group.id"];
-    // Each cluster needs all partitions, and a group divides them among its members. A process of
-    // release 0.5.0 must be in the same group, or the two would keep fencing each other.
-    if (has_default_group && sink->is_feature_enabled(Feature::kKafkaPositionDetails))
+    // Each cluster needs all partitions, and a group divides them among its members.
+    if (has_default_group)
       group_id += fmt::format(".{:016x}", sink->get_position_table().cluster_id.value);
     context.report_notice(fmt::format("joining group {:?}", group_id));
     RETURN_IF_ERROR(GroupMember(context, options, *sink, writer).consume_topics(group_properties));

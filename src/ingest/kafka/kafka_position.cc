@@ -23,8 +23,8 @@ void from_json(const nlohmann::json& json, FieldEncoding& encoding) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ProducerTraits, omits_deletion_versions, key_encodings)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(KafkaPosition, next, topic_id, is_at_log_start, target, traits)
 
-SourcePosition encode_kafka_position(const KafkaPosition& position, bool has_details) {
-  return {position.next.offset, has_details ? nlohmann::json(position).dump() : position.topic_id};
+SourcePosition encode_kafka_position(const KafkaPosition& position) {
+  return {position.next.offset, nlohmann::json(position).dump()};
 }
 
 Result<KafkaPosition> decode_kafka_position(const SourcePosition& stored) try {

@@ -32,8 +32,7 @@ struct KafkaPosition {
 
 using KafkaPositions = std::map<TopicPartition, KafkaPosition>;
 
-/// Without `has_details`, the state is only the topic's ID, as release 0.5.0 requires.
-SourcePosition encode_kafka_position(const KafkaPosition& position, bool has_details);
+SourcePosition encode_kafka_position(const KafkaPosition& position);
 /// Omits the leader epoch if a user has changed the offset.
 Result<KafkaPosition> decode_kafka_position(const SourcePosition& stored);
 

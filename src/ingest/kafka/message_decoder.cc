@@ -150,8 +150,7 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
   row_.start_row(kind);
   const bool is_deletion = kind == OperationKind::kDelete;
   update_key_encodings(payload);
-  if (!is_deletion && traits_->omits_deletion_versions && target_.can_replace_tombstones)
-    row_.replace_equal_tombstone();
+  if (!is_deletion && traits_->omits_deletion_versions) row_.replace_equal_tombstone();
   std::optional<std::string_view> unknown_name;
   bool has_known_member = false;
   for (const JsonMember& member : payload.members) {

@@ -39,8 +39,6 @@ struct DecoderTarget {
   bool ignores_sql_rules = false;
   /// The present constant default of the version column, or NULL.
   Value default_version;
-  /// Feature::kTombstoneReplacement is enabled.
-  bool can_replace_tombstones = false;
 };
 
 /// For one version of a table, on one thread. docs/guide/ingest-kafka.md defines the formats.

@@ -6,6 +6,7 @@
 
 #include "ingest/kafka/table_history.h"
 #include "interchange/backup/backup_manifest.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 namespace {
@@ -68,16 +69,13 @@ Result<void> MessageWriter::adopt_table(Result<TableHandle> table) {
       target_.table->schema.version != current.schema.version) {
     ASSIGN_OR_RETURN(target_.default_version, fetch_default_version(sink_, current));
   }
-  target_.can_replace_tombstones = sink_.is_feature_enabled(Feature::kTombstoneReplacement);
   target_.table = *std::move(table);
   return {};
 }
 
 Result<bool> MessageWriter::try_refresh_table() {
-  // Otherwise the tablets accept a definition in which a name denotes another column or enum value,
-  // or the decoder skips the values of a new column.
-  if (!sink_.is_feature_enabled(Feature::kReusedNameChecks) ||
-      options_.decoder.ignores_unknown_columns) {
+  // Otherwise the decoder skips the values of a new column.
+  if (options_.decoder.ignores_unknown_columns) {
     RETURN_IF_ERROR(adopt_table(sink_.open_table(target_.table->name)));
     return true;
   }
@@ -189,12 +187,10 @@ Result<SinkResult> MessageWriter::commit_batch(std::span<const KafkaMessage> mes
   batch.reasons.merge(*outdated);
   RETURN_IF_ERROR(add_dead_letters(sink_, options_.group, messages, batch.reasons,
                                    target_.ignores_sql_rules, batch.changes));
-  const bool has_details = sink_.is_feature_enabled(Feature::kKafkaPositionDetails);
   SourcePositions positions;
   for (auto& [partition, position] : batch.positions) {
-    // Without the feature there is no TableHistory, which tells a rewritten table from another.
-    if (has_details) position.target = get_position_target();
-    positions[format_as(partition)] = encode_kafka_position(position, has_details);
+    position.target = get_position_target();
+    positions[format_as(partition)] = encode_kafka_position(position);
   }
   // The tablets reject a definition in which an enum value has a former label.
   const bool may_have_former_labels =

@@ -4,7 +4,7 @@
 
 #include "client/restored_log.h"
 #include "interchange/backup/backup_manifest.h"
-#include "protocol/table_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 namespace {
@@ -39,7 +39,6 @@ Result<std::vector<pb::DdlEntry>> read_table_changes(BlockingClient& client) {
 }  // namespace
 
 Result<TableHistory> TableHistory::fetch_history(ChangeSink& sink) {
-  if (!sink.is_feature_enabled(Feature::kTableChangeReads)) return TableHistory();
   ASSIGN_OR_RETURN(const std::vector<pb::DdlEntry> entries,
                    sink.retry_operation([&] { return read_table_changes(sink.get_client()); }));
   TableHistory history;

@@ -6,13 +6,12 @@
 #include <set>
 
 #include "ingest/change_sink.h"
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 namespace nyala {
 
 class TableHistory {
  public:
-  /// The history is empty before cluster version 6.
   static Result<TableHistory> fetch_history(ChangeSink& sink);
 
   /// True for a rewrite of `previous_id`, and for a table that has existed beside it under another

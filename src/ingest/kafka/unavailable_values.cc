@@ -27,7 +27,6 @@ Result<RecoveredValues> UnavailableValueFinder::find_values(std::span<const Kafk
                                                             const ChangeBuffer& changes,
                                                             const KafkaPositions& positions) {
   RecoveredValues result;
-  if (!target_.can_replace_tombstones) return result;
   std::map<TopicPartition, PendingUpdates> partitions;
   for (const ChangeGroup& group : changes.get_groups()) {
     if (!group.requires_existing_rows) continue;

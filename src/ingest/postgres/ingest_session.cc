@@ -25,7 +25,7 @@ constexpr int kCommitCatalogIntervalFactor = 3;
 
 class IngestSession {
  public:
-  IngestSession(const SessionContext& context, PostgresConnection source, StateStore& store)
+  IngestSession(const IngestSessionContext& context, PostgresConnection source, StateStore& store)
       : context_(context),
         source_(std::move(source)),
         store_(store),
@@ -602,7 +602,7 @@ class IngestSession {
     return context_.names.make_prefix(store_.get_state().generation);
   }
 
-  const SessionContext& context_;
+  const IngestSessionContext& context_;
   PostgresConnection source_;
   StateStore& store_;
   TargetCatalog catalog_;
@@ -623,7 +623,8 @@ class IngestSession {
   MonotonicTime next_catalog_time_;
 };
 
-Result<void> run_action(const SessionContext& context, Result<void> (IngestSession::*action)()) {
+Result<void> run_action(const IngestSessionContext& context,
+                        Result<void> (IngestSession::*action)()) {
   ASSIGN_OR_RETURN(PostgresConnection source, PostgresConnection::open_connection(context.source));
   ASSIGN_OR_RETURN(StateStore store, StateStore::claim_state(context.sink));
   Result<void> result = (IngestSession(context, std::move(source), store).*action)();
@@ -637,11 +638,11 @@ Result<void> run_action(const SessionContext& context, Result<void> (IngestSessi
 
 }  // namespace
 
-Result<void> run_session(const SessionContext& context) {
+Result<void> run_session(const IngestSessionContext& context) {
   return run_action(context, &IngestSession::replicate_tables);
 }
 
-Result<void> remove_stream(const SessionContext& context) {
+Result<void> remove_stream(const IngestSessionContext& context) {
   return run_action(context, &IngestSession::remove_stream);
 }
 

@@ -9,7 +9,7 @@
 
 namespace nyala {
 
-struct SessionContext {
+struct IngestSessionContext {
   const IngestContext& ingest;
   const PostgresOptions& options;
   ChangeSink& sink;
@@ -19,9 +19,9 @@ struct SessionContext {
 };
 
 /// Follows the stream until the source's catalog requires a copy, and returns after that copy.
-Result<void> run_session(const SessionContext& context);
+Result<void> run_session(const IngestSessionContext& context);
 /// Drops the replication slot, and detaches the target tables.
-Result<void> remove_stream(const SessionContext& context);
+Result<void> remove_stream(const IngestSessionContext& context);
 /// False if `error` of a session is permanent.
 bool needs_new_session(const Error& error);
 

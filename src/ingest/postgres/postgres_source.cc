@@ -9,7 +9,7 @@ namespace {
 constexpr auto kRetryDelay = std::chrono::milliseconds(500);
 constexpr auto kNoticeInterval = std::chrono::seconds(30);
 
-Result<void> run_sessions(const SessionContext& context, uint64_t stream_id) {
+Result<void> run_sessions(const IngestSessionContext& context, uint64_t stream_id) {
   ASSIGN_OR_RETURN(const SourceLock lock, SourceLock::acquire_lock(context.source, stream_id));
   if (context.options.removes_stream) return remove_stream(context);
   while (!context.ingest.is_stop_requested()) RETURN_IF_ERROR(run_session(context));
@@ -25,7 +25,7 @@ Result<void> ingest_from_postgres(const IngestContext& context, const PostgresOp
   ASSIGN_OR_RETURN(const TableHandle position_table, sink->open_table(kPositionTableName));
   // Several clusters can follow one publication.
   const uint64_t stream_id = hash_bytes(stream_name, position_table->cluster_id.value);
-  const SessionContext session_context{
+  const IngestSessionContext session_context{
       .ingest = context,
       .options = options,
       .sink = *sink,

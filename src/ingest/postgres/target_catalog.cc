@@ -7,6 +7,7 @@
 
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/table_names.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 namespace {

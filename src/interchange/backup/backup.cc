@@ -11,8 +11,10 @@
 #include "interchange/export/table_export.h"
 #include "interchange/import/file_converter.h"
 #include "interchange/table_names.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
+#include "protocol/sequence_methods.h"
 
 namespace nyala {
 namespace {

@@ -6,6 +6,7 @@
 #include <openssl/sha.h>
 
 #include "client/restored_log.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 
 namespace nyala {

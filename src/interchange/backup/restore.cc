@@ -16,9 +16,11 @@
 #include "interchange/backup/supplied_details.h"
 #include "interchange/import/table_import.h"
 #include "interchange/table_names.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
+#include "protocol/sequence_methods.h"
 #include "protocol/sql_rules_message.h"
-#include "protocol/version_methods.h"
 
 namespace nyala {
 namespace {
@@ -157,7 +159,6 @@ class Restoration {
       RETURN_IF_ERROR(check_sql_objects(response));
       return response.catalog_version();
     }
-    if (needs_log_parts()) RETURN_IF_ERROR(check_feature(Feature::kRestoredLogParts));
     ASSIGN_OR_RETURN(const auto entries, read_ddl_log(client_, response.catalog_version()));
     if (is_new_cluster && !has_sql_statements(entries)) return response.catalog_version();
     return make_error(ErrorCode::kAlreadyExists,
@@ -208,21 +209,10 @@ class Restoration {
     return restores_ddl_log_ && manifest_.ByteSizeLong() > kMaxUndividedLogBytes;
   }
 
-  Result<void> check_feature(Feature feature) {
-    ASSIGN_OR_RETURN(
-        const pb::VersionStatus status,
-        call_master(client_, kGetVersionStatusMethod, pb::VersionRequest(), kCatalogTimeout));
-    VersionGate gate;
-    gate.observe_cluster_version(status.versions().cluster_version());
-    return gate.check_feature(feature);
-  }
-
   /// Removes the tables' objects that gateways could not create, with a notice for each.
   Result<void> select_table_objects() {
     if (std::ranges::none_of(tables_, [](const auto& table) { return table.source.has_objects(); }))
       return {};
-    const Result<void> enabled = check_feature(Feature::kTableObjects);
-    if (!enabled && enabled.error().code != ErrorCode::kUnsupported) return enabled;
     ASSIGN_OR_RETURN(const pb::ListTablesResponse cluster, list_tables());
     std::map<std::string, std::string> keys;
     for (const auto& entry : cluster.tables())
@@ -231,13 +221,6 @@ class Restoration {
       keys[table.source.definition().name()] = describe_primary_key(table.source.definition());
     for (RestoredTable& table : tables_) {
       if (!table.source.has_objects()) continue;
-      if (!enabled) {
-        observer_.report_notice(fmt::format("table \"{}\" is restored without its SQL objects: {}",
-                                            table.source.definition().name(),
-                                            enabled.error().message));
-        table.source.clear_objects();
-        continue;
-      }
       for (const std::string& notice :
            remove_unavailable_objects(table.source, cluster.sql_objects(), keys)) {
         observer_.report_notice(notice);

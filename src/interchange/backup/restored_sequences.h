@@ -4,6 +4,7 @@
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/backup/sequence_clauses.h"
 #include "interchange/import/input_file.h"
+#include "protocol/catalog_read.pb.h"
 
 namespace nyala {
 

@@ -13,6 +13,7 @@
 #include "common/data/hidden_key.h"
 #include "interchange/export/csv_output.h"
 #include "interchange/ordered_tasks.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 namespace {

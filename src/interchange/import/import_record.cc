@@ -52,7 +52,7 @@ Result<void> sync_directory(const fs::path& path) {
 }  // namespace
 
 Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& table,
-                                                                const TableHistory& history,
+                                                                const TableLineage& history,
                                                                 std::span<const InputFile> files) {
   ASSIGN_OR_RETURN(const fs::path directory, find_record_directory());
   std::error_code error;
@@ -74,7 +74,7 @@ Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& tab
       continue;
     }
     record->has_running_writer_ = has_running_writer;
-    RETURN_IF_ERROR(record->load_or_store_key(history.records_rewrites ? 0 : name_hash));
+    RETURN_IF_ERROR(record->load_or_store_key());
     return record;
   }
 }
@@ -82,7 +82,7 @@ Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& tab
 std::unique_ptr<ImportRecord> ImportRecord::find_record_by_name(const fs::path& directory,
                                                                 uint64_t name_hash,
                                                                 const Table& table,
-                                                                const TableHistory& history) {
+                                                                const TableLineage& history) {
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
@@ -124,12 +124,11 @@ Result<bool> ImportRecord::lock_record() {
   return status.st_nlink > 0;  // Its import may have succeeded since the file was opened.
 }
 
-Result<void> ImportRecord::load_or_store_key(uint64_t name_hash) {
+Result<void> ImportRecord::load_or_store_key() {
   const ssize_t read_bytes = pread(descriptor_, &contents_, sizeof contents_, 0);
   if (read_bytes < 0) return describe_failure(path_);
   is_repetition_ = read_bytes == sizeof contents_;
   if (!is_repetition_) contents_ = {generate_hidden_key()};
-  if (name_hash != 0) contents_.name_hash = name_hash;
   return store_contents();
 }
 

@@ -14,11 +14,9 @@
 namespace nyala {
 
 /// What identifies a table across its rewrites.
-struct TableHistory {
+struct TableLineage {
   /// The table's ID before the rewrites that the masters have recorded.
   TableId original_id;
-  /// False before cluster version 6. Then only the table's name shows a rewrite.
-  bool records_rewrites = true;
   std::function<bool(TableId)> has_table;
 };
 
@@ -28,7 +26,7 @@ class ImportRecord {
   /// Opens the record of an unfinished import of the same unchanged `files` into `table`, or
   /// creates one. Locks it until destruction, so a concurrent import gets a record of its own.
   static Result<std::unique_ptr<ImportRecord>> open_record(const Table& table,
-                                                           const TableHistory& history,
+                                                           const TableLineage& history,
                                                            std::span<const InputFile> files);
   ~ImportRecord();
 
@@ -56,19 +54,19 @@ class ImportRecord {
     std::array<int64_t, 2> first_key{};
     /// The table in which a run may have stored rows, or 0.
     uint64_t written_table_id = 0;
-    /// Of the table's name and the files, or 0 if the masters record the table's rewrites.
+    /// Of the table's name and the files, in a record from before cluster version 6. Otherwise 0.
     uint64_t name_hash = 0;
   };
 
   /// Returns a locked record with `name_hash` whose table `table` may have replaced, or nullptr.
   static std::unique_ptr<ImportRecord> find_record_by_name(const std::filesystem::path& directory,
                                                            uint64_t name_hash, const Table& table,
-                                                           const TableHistory& history);
+                                                           const TableLineage& history);
 
   /// Returns false if a running import has the record at `path_`, which it creates unless it is
   /// open.
   Result<bool> lock_record();
-  Result<void> load_or_store_key(uint64_t name_hash);
+  Result<void> load_or_store_key();
   Result<void> store_contents();
 
   std::filesystem::path path_;

@@ -15,6 +15,7 @@
 #include "interchange/import/schema_inference.h"
 #include "interchange/import/sharded_writer.h"
 #include "interchange/table_names.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 namespace {
@@ -238,12 +239,10 @@ Result<pb::GetTableResponse> fetch_table_definition(BlockingClient& client, Tabl
   return call_master(client, kGetTableMethod, request, client.get_options().client.default_timeout);
 }
 
-Result<TableHistory> fetch_table_history(BlockingClient& client, const Table& table) {
+Result<TableLineage> fetch_table_lineage(BlockingClient& client, const Table& table) {
   ASSIGN_OR_RETURN(const pb::GetTableResponse response, fetch_table_definition(client, table.id));
   const uint64_t original_id = response.table().original_table_id();
-  const VersionGate& gate = client.get_async_client().get_master_client().get_version_gate();
-  return TableHistory{.original_id = original_id != 0 ? TableId{original_id} : table.id,
-                      .records_rewrites = gate.is_feature_enabled(Feature::kTabletAdoption),
+  return TableLineage{.original_id = original_id != 0 ? TableId{original_id} : table.id,
                       .has_table = [&client](TableId id) {
                         return fetch_table_definition(client, id).has_value();
                       }};
@@ -255,7 +254,7 @@ Result<std::unique_ptr<ImportRecord>> record_import(BlockingClient& client, Impo
                                                     bool is_atomic,
                                                     const ProgressObserver& observer) {
   if (!has_hidden_key(plan.schema)) return nullptr;
-  ASSIGN_OR_RETURN(const TableHistory history, fetch_table_history(client, *plan.table));
+  ASSIGN_OR_RETURN(const TableLineage history, fetch_table_lineage(client, *plan.table));
   auto record = ImportRecord::open_record(*plan.table, history, plan.files);
   if (!record) {
     observer.report_notice(fmt::format("a repetition of this import will not be recognized: {}",

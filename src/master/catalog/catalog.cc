@@ -1,5 +1,6 @@
 #include "master/catalog/catalog.h"
 
+#include "master/catalog/catalog_features.h"
 #include "master/catalog/change_consumers.h"
 
 #include <algorithm>
@@ -445,7 +446,7 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       const TableId table_id{entry.update_consumer().table_id()};
       RETURN_IF_ERROR(find_table(table_id, {}));
       return update_consumer(*tables_.at(table_id).mutable_consumers(), entry.update_consumer(),
-                             is_feature_enabled(Feature::kConsumerInvalidation));
+                             is_feature_enabled(kConsumerInvalidationFeature));
     }
     case pb::CatalogEntry::kMarkRedundantDdl:
       mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);
@@ -666,7 +667,7 @@ std::set<TableId> Catalog::list_outdated_tables(const pb::ChangeCatalogRequest& 
   return table_ids;
 }
 
-// A change to the same rules raises min_write_version, also on a master of 0.5.0.
+// A change to the same rules raises min_write_version.
 std::vector<pb::TableChange> Catalog::make_stale_write_rejections(
     const pb::ChangeCatalogRequest& request) const {
   // A staged table must get the schema version that the transaction's final request gives.
@@ -845,7 +846,7 @@ void Catalog::store_table(TableId table_id, pb::TableRecord* table,
         tablet.set_surplus_membership_index(tablet.membership().index());
     }
   }
-  if (is_feature_enabled(Feature::kLostProducerRecords)) {
+  if (is_feature_enabled(kLostProducerRecordsFeature)) {
     const std::set<TabletId> remaining_ids =
         table != nullptr ? collect_tablet_ids(*table) : std::set<TabletId>();
     for (const pb::RangeRecord& range : tables_[table_id].ranges()) {
@@ -986,7 +987,7 @@ void Catalog::record_membership(const pb::TabletRecord& update) {
   // The consumers may have read writes that the restart from a survivor has discarded.
   if (const auto table = tables_.find({tablet.table_id()});
       table != tables_.end() && update.recovery_epoch() > tablet.recovery_epoch() &&
-      is_feature_enabled(Feature::kConsumerInvalidation)) {
+      is_feature_enabled(kConsumerInvalidationFeature)) {
     invalidate_consumers(table->second);
   }
   tablet.set_recovery_epoch(update.recovery_epoch());
@@ -1053,7 +1054,7 @@ void Catalog::record_lost_producers(TabletId tablet_id, uint64_t timestamp) {
   const auto entry = tablets_.find(tablet_id);
   // A tablet is fenced before its deletion only once its records are saved or inherited.
   if (entry == tablets_.end() || entry->second.is_fenced() || entry->second.parent_id() != 0 ||
-      !is_feature_enabled(Feature::kLostProducerRecords)) {
+      !is_feature_enabled(kLostProducerRecordsFeature)) {
     return;
   }
   const auto table = tables_.find({entry->second.table_id()});
@@ -1078,7 +1079,7 @@ void Catalog::record_recovery(uint64_t skipped_id_count) {
   for (auto& [table_id, table] : tables_) {
     reserve_lost_versions(table);
     // The lost changes may have opened batches, whose ends no later batch may skip.
-    if (is_feature_enabled(Feature::kConsumerInvalidation)) invalidate_consumers(table);
+    if (is_feature_enabled(kConsumerInvalidationFeature)) invalidate_consumers(table);
     for (pb::RangeRecord& range : *table.mutable_ranges()) {
       range.set_may_have_lost_placement(!range.has_initial_table_index());
     }

@@ -9,7 +9,7 @@
 #include <string>
 
 #include "common/cluster_version.h"
-#include "common/features.h"
+#include "common/feature.h"
 #include "common/ids.h"
 #include "common/result.h"
 #include "common/transaction_id.h"
@@ -51,7 +51,7 @@ class Catalog {
   const pb::ClusterVersions& get_cluster_versions() const { return cluster_versions_; }
   /// Unlike the process's VersionGate, this is the same on every master at each entry.
   bool is_feature_enabled(Feature feature) const {
-    return cluster_versions_.cluster_version() >= kFeatures[std::to_underlying(feature)].version;
+    return cluster_versions_.cluster_version() >= feature.version;
   }
   bool is_bootstrapped() const { return is_bootstrapped_; }
   bool is_balancing_paused() const { return is_balancing_paused_; }
@@ -77,8 +77,7 @@ class Catalog {
   /// Returns the existing tables for which `request` reuses a name. See ReusedNames::add_entry.
   std::set<TableId> list_outdated_tables(const pb::ChangeCatalogRequest& request) const;
   /// Returns the changes that, appended to a gateway's `request`, have the effect of
-  /// ChangeTables::rejects_writes_to_reused_names, also before cluster version 6 and on the tablets
-  /// of a staged table.
+  /// ChangeTables::rejects_writes_to_reused_names, on the tablets of a staged table.
   std::vector<pb::TableChange> make_stale_write_rejections(
       const pb::ChangeCatalogRequest& request) const;
   /// Sets name_reuse_timestamp, lost_names, former_column_names and enum_rename_timestamp.

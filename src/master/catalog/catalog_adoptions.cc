@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/catalog/catalog.h"
+#include "master/catalog/catalog_features.h"
 #include "master/catalog/removed_producers.h"
 #include "master/catalog/table_change.h"
 
@@ -147,7 +148,7 @@ void Catalog::restore_former_table(const pb::CatalogEntry::AbandonServers::Forme
 }
 
 void Catalog::skip_staged_replacements() {
-  if (!is_feature_enabled(Feature::kTabletAdoption)) return;
+  if (!is_feature_enabled(kTabletAdoptionFeature)) return;
   std::erase_if(staged_table_ids_, [this](TableId table_id) {
     const pb::TableRecord& table = tables_.at(table_id);
     if (table.definition().original_table_id() == 0 && table.truncated_table_id() == 0)

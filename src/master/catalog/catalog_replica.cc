@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/check.h"
+#include "common/version_gate.h"
 #include "io/file/memory_file.h"
 
 namespace nyala {
@@ -11,6 +12,7 @@ namespace {
 constexpr uint32_t kCatalogFormatVersion = 6;
 /// Bounds the replay at a restart.
 constexpr uint64_t kMaxUnflushedEntryCount = 5000;
+constexpr Duration kVersionRetryDelay = std::chrono::milliseconds(100);
 
 /// A checkpoint has the state in this file, because it can exceed the size of a message.
 constexpr char kCheckpointFileName[] = "catalog-copy";
@@ -18,13 +20,13 @@ constexpr char kCheckpointFileName[] = "catalog-copy";
 std::string get_catalog_path(const std::string& directory) { return directory + "/catalog"; }
 
 /// A tablet server or gateway that restarts on a full disk has to register before it serves reads,
-/// reads need the timestamp tablet, and a recovered master has to record its recovery, which
-/// invalidates consumers.
+/// reads need the timestamp tablet, a recovered master has to record its recovery, and a converted
+/// one its cluster version.
 ProposalClass choose_proposal_class(const pb::CatalogEntry& entry) {
-  if (entry.has_register_server() || entry.has_record_recovery() || entry.has_skip_to_version() ||
-      entry.has_update_fence() || entry.update_cluster().has_preceding_timestamp_tablet_id() ||
-      entry.update_cluster().has_timestamp_placement() ||
-      entry.update_consumer().consumer().is_invalidated()) {
+  if (entry.has_raise_cluster_versions() || entry.has_register_server() ||
+      entry.has_record_recovery() || entry.has_skip_to_version() || entry.has_update_fence() ||
+      entry.update_cluster().has_preceding_timestamp_tablet_id() ||
+      entry.update_cluster().has_timestamp_placement()) {
     return ProposalClass::kReserved;
   }
   return entry.has_update_gateways() ? ProposalClass::kSchemaChange : ProposalClass::kNormal;
@@ -105,9 +107,13 @@ class CatalogReplica::Machine final : public StateMachine {
     on_done(Checkpoint{.index = applied_index_, .files = {std::move(file)}});
   }
 
-  void handle_leadership_change(bool is_leader) override { owner_.set_leadership(is_leader); }
+  void handle_leadership_change(bool is_leader) override {
+    ++leadership_change_count_;
+    is_leader ? start_leadership() : owner_.set_leadership(false);
+  }
 
   void stop_replica(Task on_stopped) override {
+    ++leadership_change_count_;
     if (owner_.machine_ == this) {
       owner_.set_leadership(false);
       owner_.machine_ = nullptr;
@@ -121,6 +127,25 @@ class CatalogReplica::Machine final : public StateMachine {
     CompletionCallback on_done;
     Result<void> result;
   };
+
+  /// After an UpgradeBarrier, the catalog is below the oldest supported version, whose features
+  /// have no gates. So the owner leads only once an entry has raised it.
+  void start_leadership() {
+    const ClusterVersion version =
+        owner_.environment_.get_version_gate().get_program().supported_versions.oldest;
+    if (catalog_.get_cluster_versions().cluster_version() >= version)
+      return owner_.set_leadership(true);
+    pb::CatalogEntry entry;
+    entry.mutable_raise_cluster_versions()->set_cluster_version(version);
+    const auto retry = [this, is_alive = std::weak_ptr(lifetime_),
+                        change_count = leadership_change_count_] {
+      if (!is_alive.expired() && change_count == leadership_change_count_) start_leadership();
+    };
+    propose_entry(entry,
+                  [&loop = owner_.environment_.get_loop(), retry](const Result<void>& applied) {
+                    loop.start_timer(applied ? Duration{} : kVersionRetryDelay, retry);
+                  });
+  }
 
   std::string encode_state() const {
     pb::CatalogState state = catalog_.make_state();
@@ -146,6 +171,8 @@ class CatalogReplica::Machine final : public StateMachine {
   LogIndex flushed_index_;
   bool is_flushing_ = false;
   Task on_stopped_;
+  uint64_t leadership_change_count_ = 0;
+  const std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
   /// The result of another leader's entry at the same index is stored too, but never used.
   std::map<LogIndex, std::shared_ptr<Proposal>> proposals_;
 };

@@ -4,6 +4,7 @@
 
 #include "common/limits.h"
 #include "master/catalog/catalog.h"
+#include "master/catalog/catalog_features.h"
 #include "master/membership/stop_approval.h"
 #include "protocol/fence_record.h"
 #include "server/identity/stale_disk_detector.h"
@@ -190,7 +191,7 @@ void Catalog::fence_lost_servers() {
 }
 
 void Catalog::fence_all_servers() {
-  if (!is_feature_enabled(Feature::kTabletAdoption)) return;
+  if (!is_feature_enabled(kTabletAdoptionFeature)) return;
   pb::FenceRecord addition;
   addition.set_min_registration_epoch(get_fence().epoch() + 1);
   extend_fence(addition);

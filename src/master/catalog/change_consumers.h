@@ -12,7 +12,6 @@ namespace nyala {
 Result<void> update_consumer(pb::ConsumerList& list, const pb::UpdateConsumerRequest& request,
                              bool keeps_invalidation);
 
-/// Requires Feature::kConsumerInvalidation. Before it, see log_consumer_invalidations.
 void invalidate_consumers(pb::TableRecord& table);
 
 }  // namespace nyala

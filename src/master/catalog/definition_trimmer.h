@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 namespace nyala {
 

@@ -3,6 +3,7 @@
 #include "common/version_gate.h"
 #include "master/catalog/removed_producers.h"
 #include "master/membership/skipped_tablets.h"
+#include "protocol/removed_producer_methods.h"
 #include "protocol/tserver_protocol.h"
 
 namespace nyala {
@@ -11,8 +12,6 @@ namespace {
 /// Only the adoption of a table's tablets records that its producers' records are lost.
 bool may_lack_records(const Catalog& catalog, Coordinator& coordinator, TableId table_id) {
   if (!catalog.predates_recovery({table_id.value}) ||
-      !coordinator.get_environment().get_version_gate().is_feature_enabled(
-          Feature::kTabletAdoption) ||
       !may_have_skipped_tablets(catalog, coordinator.get_view(), table_id)) {
     return false;
   }

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 namespace nyala {
 

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "common/result.h"
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 namespace nyala {
 

@@ -10,9 +10,9 @@
 #include "master/membership/skipped_tablets.h"
 #include "master/placement/placement.h"
 #include "master/split/tablet_counts.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
-#include "protocol/table_change_methods.h"
 
 namespace nyala {
 namespace {
@@ -104,24 +104,15 @@ Result<void> check_missed_ranges(const Catalog& catalog, Coordinator& coordinato
   }
   for (const TableId table_id : changed_ids) {
     RETURN_IF_ERROR(check_ranges_complete(catalog, coordinator.get_view(),
-                                          catalog.get_tables().at(table_id).definition(),
-                                          /*counts_down_servers=*/true));
+                                          catalog.get_tables().at(table_id).definition()));
   }
   return {};
-}
-
-/// Before Feature::kTabletAdoption the catalog records no server's check, so every server that is
-/// down would count, however long ago the masters were recovered.
-Result<void> check_routes_complete(const Catalog& catalog, const ClusterView& view,
-                                   const pb::TableRecord& table) {
-  return check_ranges_complete(catalog, view, table.definition(),
-                               catalog.is_feature_enabled(Feature::kTabletAdoption));
 }
 
 pb::GetTableResponse make_table_response(const Catalog& catalog, const ClusterView& view,
                                          const pb::TableRecord& table) {
   pb::GetTableResponse response = describe_table(catalog, view, table);
-  if (const auto checked = check_routes_complete(catalog, view, table); !checked) {
+  if (const auto checked = check_ranges_complete(catalog, view, table.definition()); !checked) {
     response.set_is_ready(false);
     response.set_has_unfenced_tablets(true);
     response.clear_before_range_drop();
@@ -139,11 +130,9 @@ Result<void> check_waiting_range_drops(const Catalog& catalog,
     return {};
   std::set<std::string> table_names;
   // The former owner of a reused name gets a new version too.
-  if (!request.sql_payload().empty() || catalog.is_feature_enabled(Feature::kReusedNameChecks)) {
-    for (const TableId table_id : catalog.list_outdated_tables(request)) {
-      const pb::TableRecord& table = tables.at(table_id);
-      if (table.has_before_range_drop()) table_names.insert(table.definition().name());
-    }
+  for (const TableId table_id : catalog.list_outdated_tables(request)) {
+    const pb::TableRecord& table = tables.at(table_id);
+    if (table.has_before_range_drop()) table_names.insert(table.definition().name());
   }
   for (const pb::TableChange& change : request.changes()) {
     const auto table = catalog.find_table({change.table_id()}, change.table_name());
@@ -330,9 +319,7 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   pb::CatalogEntry entry;
   pb::CatalogEntry::ChangeTables& change_tables = *entry.mutable_change_tables();
   change_tables.set_starts_tables_at_commit(true);
-  change_tables.set_rejects_writes_to_reused_names(
-      coordinator_.get_environment().get_version_gate().is_feature_enabled(
-          Feature::kReusedNameChecks));
+  change_tables.set_rejects_writes_to_reused_names(true);
   *change_tables.mutable_request() = request;
   bool follows_rename = false;
   size_t default_table_count = 0;
@@ -347,10 +334,7 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
     choose_range_tablet_count(replica_.get_catalog(), coordinator_, change);
     if (!change.has_create_table()) continue;
     change.mutable_create_table()->clear_sql_rules();
-    change.mutable_create_table()->set_has_original_table(
-        change.create_table().is_rewrite() &&
-        coordinator_.get_environment().get_version_gate().is_feature_enabled(
-            Feature::kTabletAdoption));
+    change.mutable_create_table()->set_has_original_table(change.create_table().is_rewrite());
     const bool is_staged =
         !request.staged_change_indexes().empty() || change.staged_table_id() != 0;
     const bool starts_small =
@@ -372,7 +356,7 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
     return reply(std::unexpected(checked.error()));
   }
   // Staged tablets start with the final schema version, so they need its min_write_version then.
-  if (!change_tables.rejects_writes_to_reused_names() || has_staged_tables(request)) {
+  if (has_staged_tables(request)) {
     for (pb::TableChange& change : replica_.get_catalog().make_stale_write_rejections(request))
       *change_tables.mutable_request()->add_changes() = std::move(change);
   }
@@ -580,7 +564,8 @@ void TableService::get_table(const pb::GetTableRequest& request,
         const Result<const pb::TableRecord*> table = find_table();
         return !table ||
                (is_table_ready(replica_.get_catalog(), coordinator_.get_view(), **table) &&
-                check_routes_complete(replica_.get_catalog(), coordinator_.get_view(), **table));
+                check_ranges_complete(replica_.get_catalog(), coordinator_.get_view(),
+                                      (*table)->definition()));
       },
       get_wait_duration(request.wait_ms()),
       [this, find_table, reply](const Result<void>& waited) {

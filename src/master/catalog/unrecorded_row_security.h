@@ -3,7 +3,7 @@
 
 #include <deque>
 
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 namespace nyala {
 

@@ -5,7 +5,10 @@
 #include <algorithm>
 
 #include "master/console/literal_masking.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/console_methods.h"
+#include "protocol/master_discovery_methods.h"
 #include "protocol/message_json.h"
 
 namespace nyala {

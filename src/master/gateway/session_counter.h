@@ -4,7 +4,7 @@
 #include <map>
 
 #include "io/event_loop.h"
-#include "protocol/master.pb.h"
+#include "protocol/catalog_read.pb.h"
 
 namespace nyala {
 

@@ -7,6 +7,8 @@
 #include <set>
 
 #include "master/coordinator.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/sequence_methods.h"
 #include "server/fence/timestamp_tablet.h"
 #include "server/server_core.h"
 

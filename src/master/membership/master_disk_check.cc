@@ -5,6 +5,10 @@
 #include <algorithm>
 #include <ranges>
 
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
+#include "protocol/heartbeat_methods.h"
+
 namespace nyala {
 namespace {
 

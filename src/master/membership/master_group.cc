@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "protocol/cluster_admin_methods.h"
+#include "protocol/heartbeat_methods.h"
+
 namespace nyala {
 namespace {
 

@@ -11,7 +11,10 @@
 #include "master/membership/master_group.h"
 #include "master/membership/skipped_tablets.h"
 #include "master/membership/tablet_recovery.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/fence_record.h"
+#include "protocol/heartbeat_methods.h"
+#include "protocol/master_discovery_methods.h"
 #include "server/heartbeat/membership_conversion.h"
 
 namespace nyala {
@@ -169,15 +172,13 @@ void ServerService::handle_later_catalog_version(uint64_t catalog_version,
         recovery_count < replica_.get_catalog().get_recovery_count()) {
       spdlog::error("giving up the lost catalog changes through version {}", catalog_version);
       pb::CatalogEntry entry;
-      if (replica_.get_catalog().is_feature_enabled(Feature::kLostProducerRecords)) {
-        // The view has no timestamp until the skip admits a first heartbeat.
-        const Timestamp now =
-            std::max(coordinator_.get_view().get_timestamp(),
-                     make_timestamp(core_.get_environment().get_loop().get_wall_time()));
-        entry.mutable_update_cluster()->set_has_lost_changes(true);
-        entry.mutable_update_cluster()->set_timestamp(now.value);
-        replica_.propose_entry(entry, [](const Result<void>&) {});
-      }
+      // The view has no timestamp until the skip admits a first heartbeat.
+      const Timestamp now =
+          std::max(coordinator_.get_view().get_timestamp(),
+                   make_timestamp(core_.get_environment().get_loop().get_wall_time()));
+      entry.mutable_update_cluster()->set_has_lost_changes(true);
+      entry.mutable_update_cluster()->set_timestamp(now.value);
+      replica_.propose_entry(entry, [](const Result<void>&) {});
       entry.set_skip_to_version(catalog_version);
       return replica_.propose_entry(entry, [](const Result<void>&) {});
     }
@@ -327,8 +328,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
           0) {
     add_server_addresses(catalog, request.server_list_hash(), response);
   }
-  if (catalog.is_feature_enabled(Feature::kTabletAdoption) &&
-      can_record_server_check(catalog, view, server_id)) {
+  if (can_record_server_check(catalog, view, server_id)) {
     pb::CatalogEntry entry;
     entry.mutable_update_cluster()->set_checked_server_id(server_id.value);
     entry.mutable_update_cluster()->set_checked_next_id(catalog.get_next_tablet_id().value);
@@ -466,8 +466,7 @@ void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
       (catalog.get_timestamp_tablet().tablet_id() == 0 && !catalog.get_servers().empty())) {
     return reply(make_error(ErrorCode::kUnavailable, "the tablet servers are still reporting"));
   }
-  RecoveryPlan plan = plan_recovery(catalog, coordinator_.get_view(), coordinator_.get_options(),
-                                    coordinator_.get_reconciler_state().can_adopt_tablets);
+  RecoveryPlan plan = plan_recovery(catalog, coordinator_.get_view(), coordinator_.get_options());
   if (!request.accepts_data_loss()) {
     plan.abandonment.Clear();
     plan.commands.clear();

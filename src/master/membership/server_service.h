@@ -7,6 +7,7 @@
 #include "master/membership/placement_service.h"
 #include "master/membership/version_service.h"
 #include "protocol/console_methods.h"
+#include "protocol/master_discovery.pb.h"
 
 namespace nyala {
 

@@ -31,15 +31,14 @@ bool has_replica(const TabletView& tablet, ServerId server_id) {
 
 /// True if the servers whose skipped tablets are not all known could have one of `table`.
 bool may_have_undescribed_tablet(const Catalog& catalog, const ClusterView& view,
-                                 const pb::TableDefinition& table, bool counts_down_servers) {
+                                 const pb::TableDefinition& table) {
   const std::vector<TabletId> skipped_ids = list_reported_skipped_ids(catalog, view);
   const auto may_have_unknown_tablet = [&](const auto& entry) {
     const auto& [server_id, server] = entry;
     if (is_server_lost(server) || !catalog.predates_recovery({server.checked_next_id()}))
       return false;
     // The record of a decommissioned server remains, and placement has given it no tablet.
-    if (!view.is_server_live(server_id))
-      return counts_down_servers && server.mode() != pb::SERVER_MODE_DECOMMISSIONING;
+    if (!view.is_server_live(server_id)) return server.mode() != pb::SERVER_MODE_DECOMMISSIONING;
     return std::ranges::any_of(skipped_ids, [&](TabletId tablet_id) {
       const TabletView& tablet = view.get_tablet(tablet_id);
       return !tablet.description && has_replica(tablet, server_id);
@@ -163,8 +162,7 @@ class SkippedTabletPlanner {
     // A range of a rewrite can only be adopted with the others.
     if (table.definition().partition_schema().has_range_key_index() &&
         (pending_table_ids_.contains(table_id) ||
-         may_have_undescribed_tablet(catalog_, view_, table.definition(),
-                                     /*counts_down_servers=*/true))) {
+         may_have_undescribed_tablet(catalog_, view_, table.definition()))) {
       pending_table_ids_.insert(table_id);
       return;
     }
@@ -303,18 +301,10 @@ class SkippedTabletPlanner {
 }  // namespace
 
 void plan_skipped_tablets(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
-                          bool can_adopt_tablets, ReconciliationPlan& plan) {
+                          ReconciliationPlan& plan) {
   UnlistedTablets unlisted = plan_split_adoptions(catalog, view, load, plan.update);
   if (unlisted.other_ids.empty() && unlisted.descendant_ids.empty()) return;
-  if (can_adopt_tablets)
-    return SkippedTabletPlanner(catalog, view, load, plan).plan_tablets(std::move(unlisted));
-  // The lost changes may include the finalization of an upgrade, so the others wait for the next
-  // one.
-  for (const TabletId tablet_id : unlisted.other_ids) {
-    const TabletId origin_id = view.get_tablet(tablet_id).origin.value_or({}).tablet_id;
-    if (origin_id && origin_id.value < catalog.get_skipped_ids().get_ranges().begin()->first)
-      plan.update.add_retired_skipped_ids(tablet_id.value);
-  }
+  SkippedTabletPlanner(catalog, view, load, plan).plan_tablets(std::move(unlisted));
 }
 
 bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
@@ -326,7 +316,7 @@ bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, Cluste
 }
 
 Result<void> check_ranges_complete(const Catalog& catalog, const ClusterView& view,
-                                   const pb::TableDefinition& table, bool counts_down_servers) {
+                                   const pb::TableDefinition& table) {
   if (!table.partition_schema().has_range_key_index() ||
       !catalog.predates_recovery({table.table_id()})) {
     return {};
@@ -335,16 +325,15 @@ Result<void> check_ranges_complete(const Catalog& catalog, const ClusterView& vi
     ClusterLoad load(catalog, view, view.get_options(), ClusterLoad::Scope::kServers);
     return is_adoption_pending(catalog, view, load, {table.table_id()});
   };
-  if (!may_have_undescribed_tablet(catalog, view, table, counts_down_servers) &&
+  if (!may_have_undescribed_tablet(catalog, view, table) &&
       (list_reported_skipped_ids(catalog, view).empty() || !may_adopt_tablet())) {
     return {};
   }
   return make_error(
       ErrorCode::kUnavailable,
       "table \"{}\" may have a range that the recovery of the masters has missed: start or "
-      "decommission the tablet servers that are down or have failed replicas{}, and try again",
-      table.name(),
-      catalog.is_feature_enabled(Feature::kTabletAdoption) ? "" : ", finalize the upgrade");
+      "decommission the tablet servers that are down or have failed replicas, and try again",
+      table.name());
 }
 
 bool can_record_server_check(const Catalog& catalog, const ClusterView& view, ServerId server_id) {

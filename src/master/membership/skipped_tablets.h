@@ -9,17 +9,16 @@ namespace nyala {
 
 /// Plans the descriptions, adoptions and deletions of those tablets.
 void plan_skipped_tablets(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
-                          bool can_adopt_tablets, ReconciliationPlan& plan);
+                          ReconciliationPlan& plan);
 
-/// True if `table_id` may still adopt a tablet that a server has reported. Without
-/// Feature::kTabletAdoption no tablet is described, so each may belong to any table.
+/// True if `table_id` may still adopt a tablet that a server has reported.
 bool is_adoption_pending(const Catalog& catalog, const ClusterView& view, ClusterLoad& load,
                          TableId table_id);
 
 /// Fails with kUnavailable if the lost changes may have added a range to `table` that it has yet to
-/// adopt. With `counts_down_servers`, those without pb::ServerRecord::checked_next_id may have it.
+/// adopt. Down servers without pb::ServerRecord::checked_next_id may have it.
 Result<void> check_ranges_complete(const Catalog& catalog, const ClusterView& view,
-                                   const pb::TableDefinition& table, bool counts_down_servers);
+                                   const pb::TableDefinition& table);
 
 /// True if the server's pb::ServerRecord::checked_next_id is outdated and can be raised.
 bool can_record_server_check(const Catalog& catalog, const ClusterView& view, ServerId server_id);

@@ -41,12 +41,8 @@ bool blocks_deletion(const ServerLoad* voter) {
 
 class RecoveryPlanner {
  public:
-  RecoveryPlanner(const Catalog& catalog, const ClusterView& view, const MasterOptions& options,
-                  bool can_adopt_tablets)
-      : catalog_(catalog),
-        view_(view),
-        can_adopt_tablets_(can_adopt_tablets),
-        load_(catalog, view, options) {}
+  RecoveryPlanner(const Catalog& catalog, const ClusterView& view, const MasterOptions& options)
+      : catalog_(catalog), view_(view), load_(catalog, view, options) {}
 
   RecoveryPlan make_plan() && {
     for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) plan_tablet(tablet);
@@ -204,7 +200,7 @@ class RecoveryPlanner {
   void plan_parent_restart(const pb::TabletRecord& successor,
                            pb::RecoverTabletsResponse::Tablet& entry) {
     const auto found = parents_.find({successor.tablet_id()});
-    if (!can_adopt_tablets_ || found == parents_.end()) return;
+    if (found == parents_.end()) return;
     const pb::TabletRecord& parent = *found->second;
     const TabletView& parent_view = view_.get_tablet({parent.tablet_id()});
     const ReplicaView* survivor = find_survivor(view_, parent_view, parent.membership());
@@ -237,7 +233,7 @@ class RecoveryPlanner {
 
   /// The tablets get new IDs. The fence stops their former groups, if those exist.
   void plan_unreported_tablets(const pb::TableRecord& table) {
-    if (!can_adopt_tablets_ || table.definition().is_staged()) return;
+    if (table.definition().is_staged()) return;
     for (const pb::RangeRecord& range : table.ranges()) {
       for (const TabletId tablet_id : list_unreported_tablets(catalog_, view_, range)) {
         pb::RecoverTabletsResponse::Tablet& entry = *plan_.description.add_tablets();
@@ -332,7 +328,6 @@ class RecoveryPlanner {
 
   const Catalog& catalog_;
   const ClusterView& view_;
-  const bool can_adopt_tablets_;
   ClusterLoad load_;
   RecoveryPlan plan_;
   /// By successor: the parents for which has_needed_parent_replica is true.
@@ -348,8 +343,8 @@ class RecoveryPlanner {
 }  // namespace
 
 RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
-                           const MasterOptions& options, bool can_adopt_tablets) {
-  return RecoveryPlanner(catalog, view, options, can_adopt_tablets).make_plan();
+                           const MasterOptions& options) {
+  return RecoveryPlanner(catalog, view, options).make_plan();
 }
 
 }  // namespace nyala

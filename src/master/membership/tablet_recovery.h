@@ -15,6 +15,6 @@ struct RecoveryPlan {
 };
 
 RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
-                           const MasterOptions& options, bool can_adopt_tablets);
+                           const MasterOptions& options);
 
 }  // namespace nyala

@@ -4,6 +4,7 @@
 
 #include "io/backoff.h"
 #include "master/placement/timestamp_placement.h"
+#include "protocol/heartbeat_methods.h"
 #include "protocol/master_client.h"
 
 namespace nyala {

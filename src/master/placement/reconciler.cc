@@ -83,7 +83,7 @@ class ReconciliationPass {
     std::erase_if(state_.drop_times, [this](const auto& entry) {
       return !catalog_.get_tablets().contains(entry.first);
     });
-    plan_skipped_tablets(catalog_, view_, load_, state_.can_adopt_tablets, plan_);
+    plan_skipped_tablets(catalog_, view_, load_, plan_);
     continue_recoveries();
     state_.needs_balancing |= selection.may_affect_balance;
     if (is_view_complete_) plan_moves();
@@ -228,7 +228,6 @@ class ReconciliationPass {
     if (membership.members().empty()) return;
     plan_.update.mutable_timestamp_placement()->set_tablet_id(tablet_id.value);
     *plan_.update.mutable_timestamp_placement()->mutable_membership() = std::move(membership);
-    if (!state_.can_bound_tables) return;
     for (const TableId table_id : list_unreported_tables(catalog_, view_))
       plan_.update.add_unreported_table_ids(table_id.value);
   }
@@ -535,8 +534,7 @@ class ReconciliationPass {
     // The other participants of its transactions must know this before they find it deleted.
     if (!must_drain && !voters.empty() && !has_dropped_replica(tablet_view) &&
         !catalog_.is_tablet_undrained(tablet_id)) {
-      if (catalog_.is_feature_enabled(Feature::kLostProducerRecords) &&
-          may_have_committed(tablet, tablet_view, voters, drop_time)) {
+      if (may_have_committed(tablet, tablet_view, voters, drop_time)) {
         plan_.update.add_lost_record_tablet_ids(tablet_id.value);
       }
       return plan_.update.add_undrained_tablet_ids(tablet_id.value);
@@ -652,8 +650,7 @@ class ReconciliationPass {
     };
     return view_.is_new() || !std::ranges::all_of(load_.get_servers(), is_reported_or_fenced) ||
            catalog_.get_enforced_fence_epoch() < catalog_.get_fence().min_registration_epoch() ||
-           (state_.can_adopt_tablets &&
-            may_have_skipped_tablets(catalog_, view_, {tablet.table_id()}));
+           may_have_skipped_tablets(catalog_, view_, {tablet.table_id()});
   }
 
   /// The masters may have missed the learner's promotion, and it would then lead with the votes of

@@ -51,10 +51,6 @@ struct ReconcilerState {
   std::map<TabletId, MonotonicTime> drop_times;
   /// Set by the caller: some master may lack the allocation of this ID and of the later ones.
   TabletId unreplicated_successor_id{UINT64_MAX};
-  /// Set by the caller: Feature::kTabletAdoption is enabled.
-  bool can_adopt_tablets = false;
-  /// Set by the caller: Feature::kTableTimestampBounds is enabled.
-  bool can_bound_tables = false;
   /// The last time at which a pass found no voter that it could add to the timestamp tablet.
   MonotonicTime timestamp_growth_end_time;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "master/split/tablet_counts.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 namespace {

@@ -43,7 +43,7 @@ uint64_t LogTrimmer::get_segment_bytes() const {
 
 uint64_t LogTrimmer::get_spill_bytes() const {
   uint64_t size_bytes = 0;
-  for (const SpillFile& file : context_.wal->get_spill_files()) {
+  for (const WalSpillFile& file : context_.wal->get_spill_files()) {
     size_bytes += file.log_file->size_bytes;
   }
   return size_bytes;
@@ -162,7 +162,7 @@ void LogTrimmer::trim_spill_files() {
     replica->discard_entries_before(end, honors_anchors);
     spilled_stores.push_back(&replica->get_log_store());
   }
-  const std::vector<SpillFile>& spill_files = context_.wal->get_spill_files();
+  const std::vector<WalSpillFile>& spill_files = context_.wal->get_spill_files();
   for (size_t index = spill_files.size(); index-- > 0;) {
     const std::vector<WalPosition>& positions = spill_files[index].positions;
     if (std::ranges::all_of(spilled_stores, [&](const LogStore* store) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "protocol/heartbeat_methods.h"
 #include "raft/recovery_epoch.h"
 #include "server/heartbeat/membership_conversion.h"
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/version_gate.h"
+#include "protocol/heartbeat_methods.h"
 #include "server/heartbeat/membership_conversion.h"
 
 namespace nyala {
@@ -184,10 +185,7 @@ void Heartbeater::add_report(pb::HeartbeatRequest& request, const ReplicaStatus&
   if (Replica* replica = find_data_replica(core_.get_host(), status.tablet_id)) {
     const TabletSummary summary = service_.get_tablet_summary(*replica);
     report.set_schema_version(summary.schema_version);
-    // An older replica would serve reads of the applied version, which miss an added range.
-    if (core_.get_environment().get_version_gate().is_feature_enabled(
-            Feature::kLoggedSchemaVersions))
-      report.set_logged_schema_version(summary.logged_schema_version);
+    report.set_logged_schema_version(summary.logged_schema_version);
     report.set_is_closed(summary.is_closed);
     if (summary.origin_id) {
       report.set_origin_id(summary.origin_id.value);

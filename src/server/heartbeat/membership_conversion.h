@@ -1,7 +1,7 @@
-// Conversions between the membership messages of master.proto and the types of src/raft.
+// Conversions between the membership messages of the masters and the types of src/raft.
 #pragma once
 
-#include "protocol/master.pb.h"
+#include "protocol/heartbeat.pb.h"
 #include "raft/configuration.h"
 
 namespace nyala {

@@ -8,7 +8,7 @@
 
 #include "common/ids.h"
 #include "common/process/metrics.h"
-#include "protocol/master.pb.h"
+#include "protocol/heartbeat.pb.h"
 
 namespace nyala {
 

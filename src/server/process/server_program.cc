@@ -144,7 +144,7 @@ Result<void> wait_at_upgrade_barrier(const ProcessOptions& options, const sigset
   }
   loop.run_until([] { return false; }, kDrainTime);
   environment->stop_tasks();
-  return result;
+  return result.and_then([&] { return barrier->convert_directory(); });
 }
 
 /// Returns only if the start fails. Its environment ends with it, so it leaves no task or lock.

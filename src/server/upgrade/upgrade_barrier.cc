@@ -6,6 +6,7 @@
 
 #include "io/file/reserved_metadata_file.h"
 #include "io/resource_errors.h"
+#include "protocol/cluster_admin_methods.h"
 #include "server/upgrade/version_agent.h"
 
 namespace nyala {
@@ -17,8 +18,9 @@ constexpr Duration kContactTimeout = std::chrono::seconds(1);
 
 /// Returns an empty message for an absent, damaged or newer file, which the server then handles.
 template <class Message>
-Result<Message> read_message_file(FileSystem& file_system, const std::string& path) {
-  Result<Message> message = read_reserved_metadata_file(file_system, path, kFirstRollingVersion - 1)
+Result<Message> read_message_file(FileSystem& file_system, const std::string& path,
+                                  uint32_t max_format_version) {
+  Result<Message> message = read_reserved_metadata_file(file_system, path, max_format_version)
                                 .and_then(parse_message<Message>);
   return message || is_resource_error(message.error()) ? message : Message();
 }
@@ -30,12 +32,14 @@ Result<std::unique_ptr<UpgradeBarrier>> UpgradeBarrier::start_barrier(
   FileSystem& file_system = environment.get_file_system();
   const std::string& path = options.data_directory;
   RETURN_IF_ERROR(file_system.create_directories(path));
-  ASSIGN_OR_RETURN(const auto identity,
-                   read_message_file<pb::ServerIdentity>(file_system, path + "/identity"));
-  if (identity.cluster_id() == 0 || identity.min_version() != 0) return nullptr;
+  const ClusterVersion oldest_version =
+      environment.get_version_gate().get_program().supported_versions.oldest;
+  ASSIGN_OR_RETURN(const auto identity, read_message_file<pb::ServerIdentity>(
+                                            file_system, path + "/identity", oldest_version));
+  if (identity.cluster_id() == 0 || identity.min_version() >= oldest_version) return nullptr;
   RETURN_IF_ERROR(file_system.lock_directory(path));
-  ASSIGN_OR_RETURN(const auto witness_state,
-                   read_message_file<pb::WitnessState>(file_system, path + "/witness"));
+  ASSIGN_OR_RETURN(const auto witness_state, read_message_file<pb::WitnessState>(
+                                                 file_system, path + "/witness", oldest_version));
   std::unique_ptr<UpgradeBarrier> barrier(
       new UpgradeBarrier(environment, options, identity, witness_state));
   RETURN_IF_ERROR(barrier->rpc_server_.start_listening(options.listen_address));
@@ -49,6 +53,9 @@ UpgradeBarrier::UpgradeBarrier(Environment& environment, const ServerOptions& op
                                const pb::ServerIdentity& identity,
                                const pb::WitnessState& witness_state)
     : loop_(environment.get_loop()),
+      file_system_(environment.get_file_system()),
+      identity_path_(options.data_directory + "/identity"),
+      identity_(identity),
       is_master_(identity.role() == pb::ServerIdentity::ROLE_MASTER),
       local_version_(describe_server_version(environment.get_version_gate(), identity)),
       tablet_servers_(witness_state.tablet_servers()),
@@ -95,9 +102,9 @@ void UpgradeBarrier::poll_server(const Address& address) {
       if (std::exchange(errors_[address], message) != message) spdlog::warn("{}", message);
     } else if (!std::ranges::contains(master_addresses_, address)) {
       record_tablet_server(*version);
-    } else if (version->cluster_id() == local_version_.cluster_id()) {
+    } else if (is_upgraded_peer(*version)) {
       master_contact_times_[address] = loop_.get_monotonic_time();
-      is_released_ |= version->stored_min_version() != 0;
+      is_released_ |= version->stored_min_version() >= local_version_.oldest_version();
     }
   };
   rpc_client_.send_call(address, kExchangeVersionsMethod,
@@ -106,8 +113,15 @@ void UpgradeBarrier::poll_server(const Address& address) {
 }
 
 void UpgradeBarrier::record_tablet_server(const pb::ProcessVersion& version) {
-  if (version.cluster_id() != local_version_.cluster_id()) return;
+  if (!is_upgraded_peer(version)) return;
   tablet_server_contact_times_[{version.server_id()}] = loop_.get_monotonic_time();
+}
+
+bool UpgradeBarrier::is_upgraded_peer(const pb::ProcessVersion& version) const {
+  // The previous release counts once it has stored its own version.
+  return version.cluster_id() == local_version_.cluster_id() &&
+         std::max(version.oldest_version(), version.stored_min_version()) >=
+             local_version_.oldest_version();
 }
 
 bool UpgradeBarrier::is_recent(MonotonicTime contact_time) const {
@@ -135,6 +149,12 @@ bool UpgradeBarrier::is_open() const {
          2 * count_upgraded_tablet_servers() > count_tablet_servers();
 }
 
+Result<void> UpgradeBarrier::convert_directory() {
+  identity_.set_min_version(local_version_.oldest_version());
+  return write_reserved_metadata_file(file_system_, identity_path_, identity_.min_version(),
+                                      identity_.SerializeAsString());
+}
+
 std::string UpgradeBarrier::describe_wait() const {
   const std::string condition =
       is_master_
@@ -143,10 +163,11 @@ std::string UpgradeBarrier::describe_wait() const {
                         count_upgraded_tablet_servers(), count_tablet_servers())
           : "the masters have started with";
   return fmt::format(
-      "the data directory is from Nyala 0.4 or earlier, and stays unchanged until {} {}: stop and "
-      "upgrade every server, or start the earlier release again. If servers are lost, see `nyala "
-      "upgrade force`",
-      condition, local_version_.release());
+      "the data directory is from before cluster version {}, and stays unchanged until {} {}: stop "
+      "and upgrade every server, or start the earlier release again. For an upgrade without "
+      "downtime, run `nyala upgrade finalize` under each release in turn. If servers are lost, see "
+      "`nyala upgrade force`",
+      local_version_.oldest_version(), condition, local_version_.release());
 }
 
 }  // namespace nyala

@@ -1,4 +1,4 @@
-// Keeps a directory of release 0.4.0 or earlier unchanged until its cluster has been upgraded.
+// Keeps a directory below the oldest supported version unchanged until its cluster is upgraded.
 #pragma once
 
 #include <map>
@@ -9,8 +9,8 @@
 
 namespace nyala {
 
-/// Those releases have no cluster version, and opening their directory converts files. The barrier
-/// runs in place of the server and only reads, so the earlier release can still be started.
+/// Its cluster cannot run beside this program, and opening it converts files. The barrier runs in
+/// place of the server and only reads, so the earlier release can still be started.
 ///
 /// It opens once a master of the same cluster has converted its directory. The first master's opens
 /// once a majority of the masters and of their tablet servers run this release at the same time.
@@ -22,6 +22,8 @@ class UpgradeBarrier {
                                                                const ServerOptions& options);
 
   bool is_open() const;
+  /// Requires is_open. Stores the oldest supported version, after which no earlier one can start.
+  Result<void> convert_directory();
   /// Says which servers are missing, and what the operator can do.
   std::string describe_wait() const;
 
@@ -32,12 +34,16 @@ class UpgradeBarrier {
   void register_handlers();
   void poll_server(const Address& address);
   void record_tablet_server(const pb::ProcessVersion& version);
+  bool is_upgraded_peer(const pb::ProcessVersion& version) const;
   bool is_recent(MonotonicTime contact_time) const;
   size_t count_upgraded_masters() const;
   size_t count_upgraded_tablet_servers() const;
   size_t count_tablet_servers() const;
 
   EventLoop& loop_;
+  FileSystem& file_system_;
+  const std::string identity_path_;
+  pb::ServerIdentity identity_;
   const bool is_master_;
   const pb::ProcessVersion local_version_;
   const google::protobuf::RepeatedPtrField<pb::Member> tablet_servers_;

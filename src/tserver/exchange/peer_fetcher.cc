@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/cluster_admin_methods.h"
+
 namespace nyala {
 namespace {
 

@@ -5,6 +5,7 @@
 
 #include "protocol/archive_protocol.h"
 #include "protocol/master_conversion.h"
+#include "protocol/removed_producer_methods.h"
 
 namespace nyala {
 namespace {

@@ -4,6 +4,7 @@
 #include <map>
 
 #include "protocol/master_client.h"
+#include "protocol/removed_producer.pb.h"
 #include "tablet/deduplication/producer_archive.h"
 #include "tserver/maintenance/archive_copier.h"
 #include "tserver/tablet_registry.h"

@@ -1,7 +1,7 @@
 // Summarizes a server's running reads and snapshot leases by table, for the console.
 #pragma once
 
-#include "protocol/master.pb.h"
+#include "protocol/heartbeat.pb.h"
 #include "tserver/read/read_service.h"
 
 namespace nyala {

@@ -4,7 +4,7 @@
 #include <functional>
 #include <map>
 
-#include "protocol/master.pb.h"
+#include "protocol/heartbeat.pb.h"
 #include "tserver/tablet_registry.h"
 
 namespace nyala {

@@ -1,4 +1,6 @@
 // Snapshots, scans and leases of a client whose routes lack a range.
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/master_conversion.h"
 #include "scenario/client/client_fixture.h"
 

@@ -1,6 +1,7 @@
 // Schema changes and drops, while reads keep closing the latest timestamp of every server.
 #include <deque>
 
+#include "protocol/catalog_change_methods.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {

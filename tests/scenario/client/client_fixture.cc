@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "protocol/catalog_change_methods.h"
+
 namespace nyala {
 
 CreateTable make_count_table(uint32_t bucket_count) {

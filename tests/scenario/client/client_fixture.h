@@ -9,6 +9,7 @@
 
 #include "client/client.h"
 #include "common/check.h"
+#include "protocol/catalog_change.pb.h"
 #include "protocol/master_client.h"
 #include "support/harness/simulated_cluster.h"
 

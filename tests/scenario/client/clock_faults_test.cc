@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "protocol/cluster_admin_methods.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {

@@ -2,6 +2,7 @@
 #include <ranges>
 #include <set>
 
+#include "protocol/cluster_admin_methods.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {

@@ -1,6 +1,7 @@
 // Open bugs that delay or fail requests. Each test fails once its bug is fixed.
 #include <gtest/gtest-spi.h>
 
+#include "protocol/cluster_admin_methods.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {

@@ -1,4 +1,5 @@
 // Requests to a tablet that has left all of its known replicas, while the masters are down.
+#include "protocol/cluster_admin_methods.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {

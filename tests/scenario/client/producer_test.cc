@@ -1,8 +1,10 @@
 // Producers that resend after a restart, and lifetimes under wrong wall clocks.
 #include <gmock/gmock.h>
 
+#include "client/write/write_features.h"
 #include "common/data/hidden_key.h"
 #include "common/version_gate.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/master_conversion.h"
 #include "scenario/client/client_fixture.h"
 #include "sim/simulated_disk.h"
@@ -482,7 +484,7 @@ class FingerprintFormatTest : public ProducerTest, public testing::WithParamInte
   /// Inserts the keys from `first_key` to 20 as a restarted producer.
   WriteResult send_rows(bool is_tagged, uint64_t sequence, int64_t first_key = 0) {
     ProgramVersion program = get_build_version();
-    if (!is_tagged) ++program.features[std::to_underlying(Feature::kTaggedFingerprints)].version;
+    if (!is_tagged) program.postponed_features = {{UINT8_MAX, kTaggedFingerprintsFeature.name}};
     const std::string host_name = fmt::format("producer{}", ++host_count_);
     get_simulation().get_machine(host_name).install_program(program);
     environment_ = &cluster_->create_client_environment(host_name);

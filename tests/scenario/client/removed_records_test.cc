@@ -1,5 +1,9 @@
 // The records of producers survive a truncation under faults, and the departure of their servers.
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/master_conversion.h"
+#include "protocol/removed_producer_methods.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {

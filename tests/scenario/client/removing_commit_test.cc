@@ -1,4 +1,6 @@
 // A commit that stages chunks on the tablets that its catalog change removes, under faults.
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/master_conversion.h"
 #include "scenario/client/client_fixture.h"
 

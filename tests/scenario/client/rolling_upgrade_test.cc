@@ -3,6 +3,8 @@
 
 #include "common/data/row_program.h"
 #include "exec/expression_builder.h"
+#include "exec/plan/plan_features.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/console_methods.h"
 #include "protocol/version_methods.h"
 #include "scenario/client/client_fixture.h"
@@ -17,10 +19,10 @@ constexpr ClusterVersion kNewVersion = kOldVersion + 1;
 constexpr int64_t kRowCount = 60;
 
 ProgramVersion make_next_release() {
-  ProgramVersion program{"next", {kOldVersion, kNewVersion}};
-  program.features[std::to_underlying(Feature::kTextExpressions)].version = kNewVersion;
-  program.features[std::to_underlying(Feature::kTombstoneReplacement)].version = kNewVersion;
-  return program;
+  return {.release = "next",
+          .supported_versions = {kOldVersion, kNewVersion},
+          .postponed_features = {{kNewVersion, kTextExpressionsFeature.name},
+                                 {kNewVersion, kTombstoneReplacementFeature.name}}};
 }
 
 /// True for every row.
@@ -123,14 +125,14 @@ TEST_F(RollingUpgradeTest, upgrades_rolls_back_and_finalizes_under_load) {
       [](const Result<pb::VersionStatus>& status) { EXPECT_TRUE(status); });
   run_load(5s);
   EXPECT_EQ(check_ok(get_version_status()).versions().cluster_version(), kNewVersion);
-  EXPECT_TRUE(environment_->get_version_gate().is_feature_enabled(Feature::kTextExpressions));
+  EXPECT_TRUE(environment_->get_version_gate().is_feature_enabled(kTextExpressionsFeature));
   install_under_load(nodes_, make_next_release());
   expect_new_feature_works();
 }
 
 TEST_F(RollingUpgradeTest, rejects_a_new_expression_until_finalization) {
   upgrade_all_processes();
-  EXPECT_FALSE(environment_->get_version_gate().is_feature_enabled(Feature::kTextExpressions));
+  EXPECT_FALSE(environment_->get_version_gate().is_feature_enabled(kTextExpressionsFeature));
   EXPECT_EQ(get_error_code(scan_with_new_feature()), ErrorCode::kUnsupported);
   EXPECT_THAT(write_with_new_feature().error.value().message, HasSubstr("upgrade finalize"));
   run_load(1s);

@@ -1,6 +1,7 @@
 // Tablet servers whose WAL and replicas are on separate disks, each of which can fail.
 #include <set>
 
+#include "protocol/cluster_admin_methods.h"
 #include "replication/log/wal_records.h"
 #include "scenario/client/client_fixture.h"
 

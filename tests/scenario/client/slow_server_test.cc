@@ -1,4 +1,5 @@
 // What a client notices of one lastingly slow or failed server. All durations are virtual time.
+#include "protocol/cluster_admin_methods.h"
 #include "scenario/client/traffic_fixture.h"
 
 namespace nyala {

@@ -3,6 +3,10 @@
 
 #include <deque>
 
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
+#include "protocol/heartbeat_methods.h"
 #include "protocol/master_conversion.h"
 #include "scenario/client/client_fixture.h"
 

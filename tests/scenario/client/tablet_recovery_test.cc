@@ -1,4 +1,5 @@
 // Clients that continue after `nyala recover` has discarded the end of a tablet's log.
+#include "protocol/cluster_admin_methods.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {

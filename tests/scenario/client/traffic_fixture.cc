@@ -5,6 +5,7 @@
 
 #include "client/query.h"
 #include "exec/query/query_validation.h"
+#include "protocol/cluster_admin_methods.h"
 
 namespace nyala {
 namespace {

@@ -1,7 +1,10 @@
-// What cluster version 6 enables, and what a cluster at version 5 does instead.
+// What works at each supported cluster version.
 #include <algorithm>
 
 #include "io/file/reserved_metadata_file.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/consumer_methods.h"
 #include "scenario/client/client_fixture.h"
 #include "server/fence/fence_store.h"
@@ -29,8 +32,6 @@ class VersionGateTest : public ClientTest, public testing::WithParamInterface<Cl
     cluster_options_.cluster_version = GetParam();
     cluster_options_.tserver_count = 3;
   }
-
-  static bool is_finalized() { return GetParam() == 6; }
 
   template <class Request, class Response>
   Result<Response> run_call(ProtobufMethod<Request, Response> method, const Request& request) {
@@ -67,20 +68,6 @@ class VersionGateTest : public ClientTest, public testing::WithParamInterface<Cl
         [&](auto on_result) { client_->open_change_batch(table_, name, on_result); });
   }
 
-  /// Sends the first update with which a client of 0.5.0 opens a batch of the first consumer.
-  Result<pb::ConsumerList> open_batch_without_check() {
-    pb::ListConsumersRequest listing;
-    listing.set_table_id(table_->id.value);
-    pb::UpdateConsumerRequest request;
-    request.set_table_id(table_->id.value);
-    pb::ChangeConsumer& consumer = *request.mutable_consumer() =
-        check_ok(run_call(kListConsumersMethod, listing)).consumers(0);
-    request.set_expected_revision(consumer.revision());
-    consumer.set_revision(1);
-    consumer.set_pending_lease_id(2);
-    return run_call(kUpdateConsumerMethod, request);
-  }
-
   void expect_invalidation(const std::function<void()>& run_recovery) {
     for (const char* name : {"first", "second"}) create_consumer(name);
     check_ok(open_batch("second"));
@@ -88,14 +75,14 @@ class VersionGateTest : public ClientTest, public testing::WithParamInterface<Cl
     run_recovery();
     for (const char* name : {"first", "second"})
       EXPECT_EQ(get_error_code(open_batch(name)), ErrorCode::kSnapshotTooOld);
-    EXPECT_EQ(get_error_code(open_batch_without_check()), ErrorCode::kSnapshotTooOld);
     create_consumer("third");
     get_simulation().run_for(30s);
     EXPECT_TRUE(open_batch("third"));
   }
 };
 
-INSTANTIATE_TEST_SUITE_P(Versions, VersionGateTest, testing::Values(5, 6));
+INSTANTIATE_TEST_SUITE_P(Versions, VersionGateTest,
+                         testing::Values(kSupportedVersions.oldest, kSupportedVersions.newest));
 
 TEST_P(VersionGateTest, a_recovery_of_the_masters_invalidates_consumers) {
   cluster_options_.master_count = 3;
@@ -133,7 +120,7 @@ TEST_P(VersionGateTest, a_rewritten_table_stores_its_original_table) {
   *creation.mutable_partition_schema() = original.partition_schema();
   creation.set_is_rewrite(true);
   check_ok(run_call(kChangeCatalogMethod, request));
-  EXPECT_EQ(get_definition("counts").original_table_id(), is_finalized() ? table_->id.value : 0);
+  EXPECT_EQ(get_definition("counts").original_table_id(), table_->id.value);
 }
 
 TEST_P(VersionGateTest, a_table_whose_name_is_reused_gets_a_new_version) {
@@ -144,7 +131,7 @@ TEST_P(VersionGateTest, a_table_whose_name_is_reused_gets_a_new_version) {
   const std::string renamed_schema = get_definition("former").schema();
   check_ok(run_operation<TableHandle>(
       [&](auto on_result) { client_->create_table(make_count_table(1), on_result); }));
-  EXPECT_EQ(get_definition("former").schema() != renamed_schema, is_finalized());
+  EXPECT_NE(get_definition("former").schema(), renamed_schema);
 }
 
 TEST_P(VersionGateTest, a_promotion_logs_disk_generations) {
@@ -158,12 +145,12 @@ TEST_P(VersionGateTest, a_promotion_logs_disk_generations) {
   replaced.get_machine().restore_disk(nullptr);
   check_ok(replaced.start_server());
   get_simulation().run_for(1min);
-  // In an encoded configuration, a member's flags follow its address. 0.5.0 knows only 0 and 1.
+  // In an encoded configuration, a member's flags follow its address.
   const auto has_member_flags = [&](char flags) {
     return contains_bytes(rebooted.get_file_system(), "/data", rebooted.get_address() + flags);
   };
   EXPECT_TRUE(has_member_flags(1));
-  EXPECT_EQ(has_member_flags(3), is_finalized());
+  EXPECT_TRUE(has_member_flags(3));
 }
 
 TEST_P(VersionGateTest, a_new_timestamp_tablet_bounds_the_tables_without_a_majority) {
@@ -180,7 +167,7 @@ TEST_P(VersionGateTest, a_new_timestamp_tablet_bounds_the_tables_without_a_major
       check_ok(read_reserved_metadata_file(file_system, "/data/fence", /*max_format_version=*/1)
                    .and_then(parse_message<pb::FenceFile>));
   EXPECT_TRUE(file.route().has_predecessor());
-  EXPECT_EQ(file.state().fence().tables_size(), is_finalized() ? 1 : 0);
+  EXPECT_EQ(file.state().fence().tables_size(), 1);
 }
 
 TEST_P(VersionGateTest, a_split_evicts_marks) {
@@ -204,7 +191,7 @@ TEST_P(VersionGateTest, a_split_evicts_marks) {
   WriteBatch write = make_increments(kMarkedCount, kMarkedCount + 1);
   write.spec.assignments[0].update_action = UpdateAction::kSet;
   write.spec.mark = {.action = MarkAction::kCheck, .owner_id = 2, .write_time = write_time};
-  EXPECT_EQ(check_ok(commit_batch(write)).rejected_row.has_value(), is_finalized());
+  EXPECT_TRUE(check_ok(commit_batch(write)).rejected_row.has_value());
 }
 
 TEST_P(VersionGateTest, a_client_asks_tablet_servers_for_the_masters) {
@@ -216,7 +203,7 @@ TEST_P(VersionGateTest, a_client_asks_tablet_servers_for_the_masters) {
   });
   cluster_->get_masters()[0].get_machine().kill_process();
   EXPECT_FALSE(run_call(kListTablesMethod, {}));
-  EXPECT_EQ(has_asked, is_finalized());
+  EXPECT_TRUE(has_asked);
 }
 
 }  // namespace

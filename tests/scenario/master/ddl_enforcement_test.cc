@@ -1,4 +1,6 @@
 // DDL is acknowledged only once the tablets enforce it, and then in bounded time.
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {

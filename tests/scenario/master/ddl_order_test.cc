@@ -1,4 +1,5 @@
 // The order of acknowledged DDL and later writes.
+#include "protocol/catalog_change_methods.h"
 #include "scenario/master/separate_voters_fixture.h"
 
 namespace nyala {

@@ -1,4 +1,5 @@
 // A server is decommissioned while DDL removes one of its tablets.
+#include "protocol/catalog_change_methods.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {

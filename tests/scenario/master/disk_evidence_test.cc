@@ -1,6 +1,9 @@
 // Disks against which evidence exists: refuted images, copies, and lost metadata files.
 #include <algorithm>
 
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
+#include "protocol/sequence_methods.h"
 #include "scenario/master/disk_fixture.h"
 
 namespace nyala {

@@ -1,6 +1,8 @@
 // Servers that return with an empty, old, damaged or foreign disk.
 #include <algorithm>
 
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "scenario/master/disk_fixture.h"
 
 namespace nyala {

@@ -1,4 +1,6 @@
 // Acknowledged DDL is in force on every gateway: the masters wait for one, or have it rejected.
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 #include "scenario/master/master_fixture.h"
 

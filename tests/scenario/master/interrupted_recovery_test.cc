@@ -1,6 +1,7 @@
 // A recovery of the masters that is interrupted at each of its steps.
 #include <algorithm>
 
+#include "protocol/sequence_methods.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {

@@ -6,6 +6,8 @@
 #include <algorithm>
 
 #include "common/data/key_encoding.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 

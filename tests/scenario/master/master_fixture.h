@@ -7,6 +7,8 @@
 
 #include "client/client.h"
 #include "common/check.h"
+#include "protocol/catalog_read.pb.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/master_client.h"
 #include "support/harness/simulated_cluster.h"
 

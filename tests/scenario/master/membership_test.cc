@@ -1,6 +1,7 @@
 // Repair, balancing, decommissioning and maintenance.
 #include <algorithm>
 
+#include "protocol/catalog_read_methods.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {

@@ -1,4 +1,5 @@
 // Masters that are all restored from images older than the splits of a table.
+#include "protocol/sequence_methods.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {

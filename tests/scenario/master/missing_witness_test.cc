@@ -1,4 +1,5 @@
 // Copies of servers and changes of the catalog, while the usual witnesses cannot refute them.
+#include "protocol/sequence_methods.h"
 #include "scenario/master/disk_fixture.h"
 
 namespace nyala {

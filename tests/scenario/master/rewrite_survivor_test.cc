@@ -1,4 +1,5 @@
 // A server misses the rewrite of a table.
+#include "protocol/catalog_change_methods.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {

@@ -2,6 +2,7 @@
 // these need --gtest_also_run_disabled_tests.
 #include <sys/resource.h>
 
+#include "protocol/catalog_read_methods.h"
 #include "scenario/master/scale_fixture.h"
 
 namespace nyala {

@@ -1,6 +1,7 @@
 // What must not grow with the cluster, and the masters at the size of production.
 #include "master/console/table_summaries.h"
 #include "master/placement/change_tracker.h"
+#include "protocol/catalog_read_methods.h"
 #include "scenario/master/scale_fixture.h"
 
 namespace nyala {

@@ -1,4 +1,5 @@
 // Servers that were given up or taken over, and that keep running without reaching any master.
+#include "protocol/heartbeat_methods.h"
 #include "raft/recovery_epoch.h"
 #include "scenario/master/disk_fixture.h"
 #include "server/fence/fence_store.h"

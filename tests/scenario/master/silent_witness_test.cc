@@ -1,4 +1,5 @@
 // Starts and registrations while the server that could refute them is unresponsive.
+#include "protocol/sequence_methods.h"
 #include "scenario/master/disk_fixture.h"
 
 namespace nyala {

@@ -1,5 +1,6 @@
 // The problems that the cluster status lists.
 #include "client/cluster_check.h"
+#include "protocol/catalog_change_methods.h"
 #include "protocol/console_methods.h"
 #include "scenario/master/disk_fixture.h"
 

@@ -1,5 +1,7 @@
 // Catalog changes, their effect on the tablets, and master failover.
 #include "common/data/key_encoding.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "scenario/master/master_fixture.h"
 
 namespace nyala {

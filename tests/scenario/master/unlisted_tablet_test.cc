@@ -1,6 +1,7 @@
 // Recovered masters have missed the creation, move or replacement of tablets.
 #include "client/master_call.h"
 #include "common/version_gate.h"
+#include "protocol/catalog_change_methods.h"
 #include "protocol/version_methods.h"
 #include "scenario/master/master_fixture.h"
 
@@ -355,14 +356,8 @@ class MissedRangeTest : public UnlistedTabletTest {
   }
 
   /// The missed range has 100 rows, and only server 0 of its three is running.
-  void miss_range(ClusterVersion version = kSupportedVersions.newest) {
-    start_cluster(1, 0);
-    ProgramVersion program = get_build_version();
-    program.supported_versions.newest = version;
-    get_master(0).get_machine().kill_process();
-    get_master(0).get_machine().install_program(program);
-    restart_with_disk(get_master(0), nullptr);
-    add_tservers(3);
+  void miss_range() {
+    start_cluster(1, 3);
     check_ok(change_table(make_range_table()));
     save_master_image();
     check_ok(change_table(make_range_addition(0)));
@@ -376,20 +371,6 @@ TEST_F(MissedRangeTest, the_table_has_no_routes_until_it_has_the_range) {
   miss_range();
   EXPECT_FALSE(convert_table(check_ok(get_table("events", 5s))));
   for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
-  EXPECT_EQ(count_rows(open_table("events")), 100);
-}
-
-TEST_F(MissedRangeTest, the_table_waits_for_the_finalization_of_an_upgrade) {
-  miss_range(5);
-  for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
-  run_for(1min);
-  EXPECT_FALSE(change_table(make_range_addition(0), 5s));
-  EXPECT_FALSE(convert_table(check_ok(get_table("events"))));
-  get_master(0).get_machine().kill_process();
-  get_master(0).get_machine().install_program(get_build_version());
-  check_ok(get_master(0).start_server());
-  run_for(10s);
-  check_ok(run_call(kFinalizeUpgradeMethod));
   EXPECT_EQ(count_rows(open_table("events")), 100);
 }
 

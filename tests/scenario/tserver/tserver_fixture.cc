@@ -9,6 +9,8 @@
 #include "exec/expression_builder.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/scan_merger.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 
 namespace nyala {
 namespace {

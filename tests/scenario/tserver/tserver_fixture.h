@@ -9,6 +9,7 @@
 
 #include "common/check.h"
 #include "exec/scan_plan.h"
+#include "protocol/catalog_change.pb.h"
 #include "protocol/master_client.h"
 #include "protocol/tserver_protocol.h"
 #include "support/harness/simulated_cluster.h"

@@ -13,7 +13,7 @@ another catalog, so that needs cluster version 6.
 The first attempt skipped a table that the transaction also reloads, because its version must equal that of its staged table. Its writers followed to the new tablets unchecked.
 So the staging request gets the change too.
 
-A second entry would fail the open DDL transactions of all gateways, and leave a gap between the two. [Two cases remain](../../open/reused-names-before-finalization.md).
+A second entry would fail the open DDL transactions of all gateways, and leave a gap between the two. [Two cases remain](../upgrade/reused-names-before-finalization.md).
 
 **Cost.** That of version 6: such DDL waits for the former owner's tablets, and their writers need the masters once. The entry has a copy of the rules.
 A transaction that also reloads that table fails, without effect, if a leader of the other release comes between its two requests.

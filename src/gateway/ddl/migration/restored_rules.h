@@ -1,14 +1,13 @@
 // Gives restored tables their sequences, constraints, defaults and indexes. Requires C++ mode.
 #pragma once
 
-#include "protocol/master.pb.h"
-
 #include <map>
 #include <string>
 #include <vector>
 
 #include "common/data/schema.h"
 #include "gateway/postgres.h"
+#include "protocol/table_metadata.pb.h"
 
 namespace nyala {
 

@@ -25,7 +25,6 @@
 #include "gateway/ddl/replay/redundant_entries.h"
 #include "gateway/ddl/statement/sql_objects.h"
 #include "gateway/ddl/statement/sql_rules.h"
-#include "gateway/ddl/table/table_objects.h"
 #include "gateway/monitoring/statement_functions.h"
 #include "gateway/postgres/background_worker.h"
 #include "gateway/postgres/sql_execution.h"
@@ -33,6 +32,7 @@
 #include "gateway/read/snapshot_statements.h"
 #include "gateway/sequence/sequence_functions.h"
 #include "gateway/shared_state.h"
+#include "protocol/catalog_read_methods.h"
 
 extern "C" {
 #include <catalog/pg_database_d.h>
@@ -222,7 +222,6 @@ bool is_rejection(const Error& error) {
   const auto report_progress = [&] { follower.report_progress(); };
   bool are_sql_rules_reconciled = false;
   bool are_sql_objects_reconciled = false;
-  bool lists_table_objects = false;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
     const uint64_t acknowledged_position = get_shared_state().applied_position;
@@ -236,10 +235,6 @@ bool is_rejection(const Error& error) {
     if (progress && progress->has_restored_entries) are_sql_rules_reconciled = false;
     if (progress && (progress->has_restored_entries || progress->has_native_drop_or_rename))
       are_sql_objects_reconciled = false;
-    if (progress && !lists_table_objects && can_list_table_objects()) {
-      lists_table_objects = true;
-      are_sql_objects_reconciled = false;
-    }
     if (progress && is_ready) refresher.refresh_changed_tables(progress->changed_tables);
     if (progress && progress->is_current) {
       if (detector.is_check_due() &&

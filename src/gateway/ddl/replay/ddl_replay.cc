@@ -1,4 +1,4 @@
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 #include "gateway/ddl/replay/ddl_replay.h"
 

@@ -12,6 +12,7 @@
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/primary_claim.h"
 #include "gateway/shared_state.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
 
 extern "C" {

@@ -11,6 +11,7 @@
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/shared_state.h"
+#include "protocol/catalog_read_methods.h"
 
 extern "C" {
 #include <catalog/pg_authid_d.h>

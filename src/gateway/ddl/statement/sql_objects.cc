@@ -14,6 +14,8 @@
 #include "gateway/ddl/table/table_objects.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/shared_state.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 
 extern "C" {
 #include <access/genam.h>
@@ -127,7 +129,7 @@ pb::SqlObjectNames read_sql_object_names() {
   copy_sorted(pg_call(list_relation_names), *objects.mutable_relation_names());
   copy_sorted(pg_call(list_function_names), *objects.mutable_function_names());
   add_table_dependencies(objects);
-  if (can_list_table_objects()) add_table_objects(objects);
+  add_table_objects(objects);
   copy_sorted(pg_call(list_function_signatures), *objects.mutable_function_signatures());
   if (const List* type_ids = pg_call(list_user_types)) {
     std::set<std::string> signatures;

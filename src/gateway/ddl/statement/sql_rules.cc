@@ -18,6 +18,8 @@
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/shared_state.h"
+#include "protocol/catalog_change_methods.h"
+#include "protocol/catalog_read_methods.h"
 #include "protocol/sql_rules_message.h"
 
 extern "C" {

@@ -1,6 +1,6 @@
 // The statements that change existing tables. Table changes are derived by comparing the local
 // catalog before and after the statement, so every spelling of a change has the same effect.
-#include "protocol/master.pb.h"
+#include "protocol/catalog_change.pb.h"
 
 #include <vector>
 

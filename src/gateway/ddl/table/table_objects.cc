@@ -1,4 +1,4 @@
-#include "protocol/master.pb.h"
+#include "protocol/table_metadata.pb.h"
 
 #include "gateway/ddl/table/table_objects.h"
 
@@ -56,11 +56,6 @@ void add_foreign_key(const FormData_pg_constraint& constraint, ObjectsByTable& t
 }
 
 }  // namespace
-
-bool can_list_table_objects() {
-  const MasterClient& masters = get_backend_client().get_async_client().get_master_client();
-  return masters.get_version_gate().is_feature_enabled(Feature::kTableObjects);
-}
 
 void add_table_objects(pb::SqlObjectNames& objects) {
   ObjectsByTable tables;

@@ -7,8 +7,6 @@ namespace pb {
 class SqlObjectNames;
 }
 
-/// True once this process knows that the cluster has Feature::kTableObjects.
-bool can_list_table_objects();
 /// Sets SqlObjectNames::table_objects, in the same order on every gateway.
 void add_table_objects(pb::SqlObjectNames& objects);
 

@@ -25,6 +25,7 @@
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/table_reads.h"
+#include "protocol/catalog_read_methods.h"
 
 extern "C" {
 #include <catalog/heap.h>

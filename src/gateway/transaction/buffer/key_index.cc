@@ -6,7 +6,7 @@
 #include <utility>
 
 #include "common/bytes.h"
-#include "gateway/transaction/buffer/spill_file.h"
+#include "gateway/transaction/buffer/buffer_file.h"
 
 namespace nyala {
 namespace {

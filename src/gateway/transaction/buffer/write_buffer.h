@@ -15,9 +15,9 @@
 #include "client/scan.h"
 #include "client/transaction.h"
 #include "gateway/postgres.h"
+#include "gateway/transaction/buffer/buffer_file.h"
 #include "gateway/transaction/buffer/key_index.h"
 #include "gateway/transaction/buffer/row_images.h"
-#include "gateway/transaction/buffer/spill_file.h"
 
 namespace nyala {
 
@@ -197,7 +197,7 @@ class WriteBuffer {
   size_t memory_bytes_ = 0;
   absl::flat_hash_map<uint64_t, std::shared_ptr<const WriteBatch>> memory_batches_;
   uint64_t next_batch_key_ = 0;
-  std::optional<SpillFile> spill_file_;
+  std::optional<BufferFile> spill_file_;
   /// The last batch that was read from the spill file.
   std::shared_ptr<const WriteBatch> loaded_batch_;
   uint64_t loaded_offset_ = 0;

@@ -1,4 +1,3 @@
-#include "client/master_call.h"
 
 #include "gateway/write/executor/dump_tombstones.h"
 
@@ -15,7 +14,6 @@
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/executor/source_row.h"
 #include "gateway/write/executor/statement_writes.h"
-#include "protocol/version_methods.h"
 
 extern "C" {
 #include <catalog/dependency.h>
@@ -63,28 +61,11 @@ char* format_primary_key(Relation relation) {
                       DirectFunctionCall1(pg_get_constraintdef, ObjectIdGetDatum(constraint_id))));
 }
 
-/// True once no gateway of 0.5.0 can restore the dump, which would reject its tombstones. Requires
-/// C++ mode.
-bool can_dump_tombstones() {
-  // It has the same cluster version.
-  constexpr Feature kFeature = Feature::kTombstoneReplacement;
-  BlockingClient& client = get_backend_client();
-  if (client.get_async_client().get_master_client().get_version_gate().is_feature_enabled(kFeature))
-    return true;
-  // This process may not have learned the version yet.
-  const pb::VersionStatus status = get_or_throw(
-      call_master(client, kGetVersionStatusMethod, pb::VersionRequest(), get_commit_timeout()));
-  VersionGate gate;
-  gate.observe_cluster_version(status.versions().cluster_version());
-  return gate.is_feature_enabled(kFeature);
-}
-
 /// False also if the dump has only the rows that policies allow.
 bool needs_tombstones(Relation relation) {
   return get_settings().dumps_tombstones && is_nyala_relation(relation) &&
          has_version_column(relation) &&
-         check_enable_rls(RelationGetRelid(relation), InvalidOid, true) != RLS_ENABLED &&
-         cpp_call(can_dump_tombstones);
+         check_enable_rls(RelationGetRelid(relation), InvalidOid, true) != RLS_ENABLED;
 }
 
 /// A tombstone reveals a key whose row may have been deleted before a grant.

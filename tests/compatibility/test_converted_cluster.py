@@ -1,4 +1,6 @@
-"""Before an upgrade is finalized, a native handle writes to no retired table or column."""
+"""A cluster below the oldest supported version gets that version, with all its features."""
+
+import json
 
 import nyala
 import pytest
@@ -19,6 +21,33 @@ MIGRATIONS = [
         "ALTER TABLE t ADD speed int; TRUNCATE t; INSERT INTO t VALUES (1)",
     ],
 ]
+
+
+def get_cluster_version(cluster):
+    status = json.loads(cluster.run_command("upgrade", "status", "--json").stdout)
+    return status["versions"]["cluster_version"]
+
+
+@pytest.mark.parametrize("version", ["0.1.0", "0.5.0", "0.6.0"])
+def test_only_finalization_enables_the_newest_version(network_namespace, create_cluster, version):
+    cluster = create_stopped_cluster(create_cluster, version)
+    cluster.start_cluster()
+    assert get_cluster_version(cluster) == 6
+    cluster.run_command("upgrade", "finalize")
+    assert get_cluster_version(cluster) == 7
+
+
+def test_handle_fails_after_a_native_table_takes_its_name(network_namespace, create_cluster):
+    cluster = create_stopped_cluster(create_cluster, "0.5.0")
+    cluster.start_cluster()
+    session = cluster.open_connection()
+    session.execute("CREATE TABLE t (id int PRIMARY KEY)")
+    table = nyala.connect(cluster.directory).open_table("t")
+    session.execute("ALTER TABLE t RENAME TO retired")
+    table.upsert({"id": [1]})
+    nyala.connect(cluster.directory).create_table("t", table.schema, primary_key="id")
+    with pytest.raises(nyala.Error, match="open the table again"):
+        table.upsert({"id": [2]})
 
 
 def test_handle_fails_after_its_name_is_reused(network_namespace, create_cluster):

@@ -1,4 +1,4 @@
-#include "gateway/transaction/buffer/spill_file.h"
+#include "gateway/transaction/buffer/buffer_file.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -20,16 +20,16 @@ namespace {
 
 }  // namespace
 
-SpillFile::SpillFile() {
+BufferFile::BufferFile() {
   char path[] = "nyala_spill_XXXXXX";
   descriptor_ = mkostemp(path, O_CLOEXEC);
   if (descriptor_ < 0) throw_file_error("create", errno);
   unlink(path);
 }
 
-SpillFile::~SpillFile() { close(descriptor_); }
+BufferFile::~BufferFile() { close(descriptor_); }
 
-uint64_t SpillFile::append_bytes(std::string_view bytes) {
+uint64_t BufferFile::append_bytes(std::string_view bytes) {
   for (size_t position = 0; position < bytes.size();) {
     const ssize_t count = pwrite(descriptor_, bytes.data() + position, bytes.size() - position,
                                  static_cast<off_t>(size_bytes_ + position));
@@ -39,7 +39,7 @@ uint64_t SpillFile::append_bytes(std::string_view bytes) {
   return std::exchange(size_bytes_, size_bytes_ + bytes.size());
 }
 
-std::string SpillFile::read_bytes(uint64_t offset, size_t size_bytes) const {
+std::string BufferFile::read_bytes(uint64_t offset, size_t size_bytes) const {
   std::string bytes(size_bytes, '\0');
   for (size_t position = 0; position < size_bytes;) {
     const ssize_t count = pread(descriptor_, bytes.data() + position, size_bytes - position,
@@ -50,7 +50,7 @@ std::string SpillFile::read_bytes(uint64_t offset, size_t size_bytes) const {
   return bytes;
 }
 
-void* SpillFile::map_zeros(size_t size_bytes) {
+void* BufferFile::map_zeros(size_t size_bytes) {
   if (const int error = posix_fallocate(descriptor_, 0, static_cast<off_t>(size_bytes))) {
     throw_file_error("extend", error);
   }
@@ -61,7 +61,7 @@ void* SpillFile::map_zeros(size_t size_bytes) {
 
 void* allocate_spillable_memory(size_t size_bytes, size_t max_heap_bytes) {
   void* memory =
-      size_bytes > max_heap_bytes ? SpillFile().map_zeros(size_bytes) : std::calloc(1, size_bytes);
+      size_bytes > max_heap_bytes ? BufferFile().map_zeros(size_bytes) : std::calloc(1, size_bytes);
   if (memory == nullptr) throw std::bad_alloc();
   return memory;
 }

@@ -1,4 +1,4 @@
-# With tablet servers of 0.5.0, a native write beside a reload has an unknown outcome (open)
+# With tablet servers of 0.5.0, a native write beside a reload has an unknown outcome
 
 **Found by** the independent check of the operator's tools.
 
@@ -11,4 +11,4 @@ then answers without `kUnappliedWriteMessage`.
 **Why it stays.** That answer does not tell whether the attempt applied before the truncation, so the client cannot send it to the new tablets. Without the reservation, the truncation
 would delete the acknowledged write, as in 0.5.0. No code was tried. Upgrading the tablet servers before the gateways avoids the error, and the manual recommends that order.
 
-**Test.** None can exist in the suite: it needs a tablet server of 0.5.0, which the tests do not build.
+**End.** 0.7.0 runs at no cluster version below 6, and never beside 0.5.0.

@@ -1,6 +1,6 @@
-# Before the finalization, a handle can miss the reuse of its name (open)
+# Before the finalization, a handle can miss the reuse of its name
 
-**Found by** the author of [the fix for SQL statements](../fixed/python/handle-writes-retired-table-before-finalization.md).
+**Found by** the author of [the fix for SQL statements](../python/handle-writes-retired-table-before-finalization.md).
 
 **Symptom.** At cluster version 5, a native handle can keep writing to a renamed table or column after another one has taken its name.
 
@@ -11,4 +11,6 @@
 
 `nyala upgrade finalize` ends both for later DDL.
 
-**Test.** `tests/known_bugs/test_reused_names_before_finalization.py` has the second case. The first needs the programs of 0.5.0, which the tests do not build.
+**End.** 0.7.0 runs at no cluster version below 6, and never beside 0.5.0.
+
+**Test.** `test_handle_fails_after_a_native_table_takes_its_name` in `tests/compatibility/test_converted_cluster.py`.

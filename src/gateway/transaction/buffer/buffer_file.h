@@ -9,12 +9,12 @@
 namespace nyala {
 
 /// Requires C++ mode. Every method throws on an I/O error.
-class SpillFile {
+class BufferFile {
  public:
-  SpillFile();
-  ~SpillFile();
-  SpillFile(const SpillFile&) = delete;
-  SpillFile& operator=(const SpillFile&) = delete;
+  BufferFile();
+  ~BufferFile();
+  BufferFile(const BufferFile&) = delete;
+  BufferFile& operator=(const BufferFile&) = delete;
 
   /// Returns the offset of `bytes`.
   uint64_t append_bytes(std::string_view bytes);
@@ -27,7 +27,7 @@ class SpillFile {
   uint64_t size_bytes_ = 0;
 };
 
-/// Returns zeroed memory. Above `max_heap_bytes` it is mapped from a SpillFile, so that the kernel
+/// Returns zeroed memory. Above `max_heap_bytes` it is mapped from a BufferFile, so that the kernel
 /// can evict it. Requires C++ mode.
 void* allocate_spillable_memory(size_t size_bytes, size_t max_heap_bytes);
 /// Takes the same sizes as the allocation. Raises no error.
