@@ -91,7 +91,7 @@ about 480 MiB to import from Parquet, and 330 MiB to export to it.
 
 ## Analyst queries
 
-[`bench/analyst_queries.py`](../../bench/analyst_queries.py) runs each query alternately through the gateway and in DuckDB in memory, and
+`bench/analyst_queries.py` runs each query alternately through the gateway and in DuckDB in memory, and
 then checks the answers against PostgreSQL's own tables.
 
 ```
@@ -150,7 +150,7 @@ loads, unless stated.
 
 ### Against DuckDB
 
-[`bench/compare_duckdb.py`](../../bench/compare_duckdb.py) runs each query alternately through the gateway
+`bench/compare_duckdb.py` runs each query alternately through the gateway
 and in DuckDB 1.4.3 in memory, on the same rows and cores, and checks that the answers agree. The
 tables show medians. A ratio is Nyala's figure over DuckDB's.
 

@@ -4,6 +4,7 @@
 the latency of a query that waits for 60 machines, nor what a gateway and the timestamp voters then need. The last run of `full` was of 0.3.0.
 
 **Answer.** No. It missed every latency and capacity target, and its writes were ten times as slow as those of 0.3.0.
+That was no regression: on the same machines, [0.3.0 is no faster than 0.6.0](full-size-of-0.6.0.md#writes-did-not-regress), and the machines differ by more than the versions.
 
 **Setup.** Commit 3c6a66ff. 60 virtual machines of 4 cores with `--memory-limit 12GiB`, and seven of 8 cores for the masters, six gateways and the benchmark. TLS and a tunnelled network.
 **The hosts were overcommitted:** in a minute of the first run, the median server lost 13% of its CPU time to other tenants, and the worst 61%. One gateway lost 61% in a sample of the second.
@@ -26,4 +27,4 @@ The last two could not be checked, because the rows that the second had deleted 
 In the second run, a sampled server ran about 50 scans/s for 50 s, and then at most 645. Most servers were over half idle, and the backlog ended last at the gateway that lacked CPU time.
 Every query and every write batch waits for the slowest machine, and at most a tenth of the servers count as slow. In the first run, eleven had lost a third of their CPU time.
 
-**Not known.** How much of the difference from 0.3.0 (33/56 and 13/43 ms) is due to the hosts, to the indexes, or to the code. No earlier version ran on these machines. The portal was not run.
+**Not measured.** 0.3.0 had 33/56 and 13/43 ms on other hosts and without the indexes, and did not run on these machines. The portal was not run.

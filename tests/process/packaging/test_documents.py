@@ -38,13 +38,24 @@ def list_anchors(path):
     return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
 
 
-def test_links_have_targets():
+def list_broken_links(directory):
     broken_links = []
     for pattern in ("*.md", "docs/**/*.md", "journal/**/*.md"):
-        for path in REPOSITORY_DIRECTORY.glob(pattern):
+        for path in directory.glob(pattern):
             text = CODE_BLOCK.sub("", path.read_text())
             for name, anchor in re.findall(r"\]\(([\w./-]*)#?([\w-]*)\)", text):
                 target = path.parent / name if name else path
                 if not target.exists() or (anchor and anchor not in list_anchors(target)):
                     broken_links.append(f"{path.name}: {name}#{anchor}")
-    assert broken_links == []
+    return broken_links
+
+
+def test_links_have_targets():
+    assert list_broken_links(REPOSITORY_DIRECTORY) == []
+
+
+def test_installed_links_have_targets(tmp_path):
+    command = ["cmake", "--install", BUILD_DIRECTORY, "--prefix", tmp_path]
+    subprocess.check_call([*command, "--component", "documentation"], stdout=subprocess.DEVNULL)
+    assert (tmp_path / "share/doc/nyala/docs/known-issues.md").exists()
+    assert list_broken_links(tmp_path / "share/doc/nyala") == []
