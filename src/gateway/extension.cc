@@ -19,6 +19,9 @@ void _PG_init() {
   if (!process_shared_preload_libraries_in_progress) {
     ereport(ERROR, errmsg("nyala must be loaded through shared_preload_libraries"));
   }
+  // Until then, PostgreSQL accepts any setting with its prefix. Loading it during a scan of
+  // pg_settings would also free that scan's rows (CVE-2026-120152).
+  load_file("$libdir/plpgsql", false);
   nyala::define_settings();
   nyala::create_registration();
   nyala::create_gateway_transaction(nyala::get_pending_ddl());

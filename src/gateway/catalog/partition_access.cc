@@ -88,7 +88,7 @@ void remove_target_policies(Query* query, RangeTblEntry* table) {
                             &has_row_security, &has_subqueries);
   table->securityQuals = list_copy_tail(table->securityQuals, list_length(conditions));
   foreach_node(WithCheckOption, check, query->withCheckOptions) {
-    if (check->kind != WCO_VIEW_CHECK)
+    if (check->kind >= WCO_RLS_INSERT_CHECK && check->kind <= WCO_RLS_MERGE_DELETE_CHECK)
       query->withCheckOptions = foreach_delete_current(query->withCheckOptions, check);
   }
 }

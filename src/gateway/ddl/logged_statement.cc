@@ -120,10 +120,6 @@ void check_stored_setting(const VariableSetStmt* setting, const LoggedStatement&
     throw_unsupported("transaction_isolation cannot be stored",
                       "Set default_transaction_isolation.");
   }
-  // Until the library is loaded, PostgreSQL accepts any name and value with its prefix.
-  if (pg_strncasecmp(setting->name, "plpgsql.", strlen("plpgsql.")) == 0) {
-    pg_call([] { load_file("$libdir/plpgsql", false); });
-  }
   const auto has_current_value = [&](const std::pair<std::string, std::string>& entry) {
     return pg_strcasecmp(entry.first.c_str(), setting->name) == 0 &&
            entry.second == get_setting(setting->name);

@@ -8,6 +8,7 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/changes/policy_clock.h"
 #include "gateway/context/statement_context.h"
+#include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/replay/user_code.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/ddl/statement/dependent_rules.h"
@@ -15,6 +16,7 @@
 #include "gateway/local_features.h"
 #include "gateway/postgres/query_repairs.h"
 #include "gateway/postgres/sql_function_results.h"
+#include "gateway/postgres/unsafe_expressions.h"
 #include "gateway/sequence/sequence_values.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/retry/session_locks.h"
@@ -36,6 +38,7 @@ void dispatch_function_execution(Oid function_id) {
   confirm_function_call_message(function_id);
   check_replayed_function(function_id);
   check_local_function(function_id);
+  check_unsafe_function(function_id);
   check_replaced_function(function_id);
   check_snapshot_function(function_id);
   check_policy_clock(function_id);
@@ -49,8 +52,11 @@ void dispatch_object_access(ObjectAccessType access, Oid class_id, Oid object_id
   if (access == OAT_FUNCTION_EXECUTE) return dispatch_function_execution(object_id);
   // These steps are independent.
   reject_internal_object_change(access, class_id, object_id);
-  if (access == OAT_POST_CREATE && class_id == ProcedureRelationId)
+  if (access == OAT_POST_CREATE && class_id == ProcedureRelationId) {
+    // A log can have functions from before this check.
+    if (!is_catalog_worker()) check_output_parameters(object_id);
     wrap_stored_function_results(object_id);
+  }
   if ((access == OAT_POST_CREATE || access == OAT_POST_ALTER) && class_id == PolicyRelationId)
     repair_stored_policy(object_id);
   report_object_change(access, class_id, object_id);

@@ -12,14 +12,17 @@
 #include "gateway/ddl/table/rewrite_before_write.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
+#include "gateway/postgres/leaky_conditions.h"
 #include "gateway/postgres/query_repairs.h"
 #include "gateway/postgres/sql_function_results.h"
+#include "gateway/postgres/unsafe_expressions.h"
 #include "gateway/read/planner/generic_plans.h"
 #include "gateway/read/planner/later_constraints.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/planner/table_paths.h"
 #include "gateway/transaction/snapshot.h"
 #include "gateway/write/pipeline/pipelined_writes.h"
+#include "gateway/write/planner/view_conflicts.h"
 #include "gateway/write/planner/with_clause.h"
 #include "gateway/write/planner/write_planner.h"
 #include "gateway/write/retry/client_protocol.h"
@@ -65,7 +68,7 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       // The earlier statements of a pipeline precede every step.
       resolve_before_planning,
       // Before any step evaluates an expression.
-      repair_query, plan_with_policy_clock,
+      check_name_assignments, repair_query, plan_with_policy_clock,
       // The other planner hooks read their options from the context.
       plan_in_nested_context,
       // It changes the catalog, and the table that later steps plan for.
@@ -74,8 +77,12 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       record_planning_version,
       // These need the final plan.
       check_planning_reads, adjust_generic_cost,
+      // It adds subqueries, which the later steps must see.
+      plan_view_conflicts,
       // Later steps use the privileges and policies that these select.
       check_dump_query, plan_partition_access,
+      // It needs the final policies.
+      mark_leaky_expressions,
       // Turns a write into a query for its source rows.
       plan_writes,
       // After plan_writes, which would take the added call for one that runs queries.
@@ -102,6 +109,7 @@ bool dispatch_column_statistics(PlannerInfo* root, RangeTblEntry* entry, AttrNum
 
 void dispatch_table_paths(PlannerInfo* root, RelOptInfo* table, Index index, RangeTblEntry* entry) {
   previous_hook<set_rel_pathlist_hook>(root, table, index, entry);
+  check_leaky_conditions(root, entry);
   // Last, because it removes all other paths.
   plan_table_scan(root, table);
 }
@@ -120,6 +128,7 @@ void dispatch_upper_paths(PlannerInfo* root, UpperRelationKind stage, RelOptInfo
   if (stage == UPPERREL_FINAL) hide_write_source_order(root, output);
   // Only the last stage has the query without the expressions that the planner has removed.
   if (stage == UPPERREL_FINAL) check_planned_functions(root);
+  if (stage == UPPERREL_FINAL) check_record_sets(root->parse);
 }
 
 }  // namespace

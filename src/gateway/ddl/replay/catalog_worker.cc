@@ -299,8 +299,6 @@ extern "C" PGDLLEXPORT void nyala_run_catalog_worker(Datum) {
   pqsignal(SIGTERM, die);
   BackgroundWorkerUnblockSignals();
   nyala::connect_background_worker(PostgresDbOid);
-  // Its settings must be known also to a restarted worker, which does not run the bootstrap.
-  load_file("$libdir/plpgsql", false);
   // The gateway's configuration must not hinder the worker.
   for (const auto& [name, value] : {std::pair{"default_transaction_read_only", "off"},
                                     {"default_transaction_isolation", "read committed"},

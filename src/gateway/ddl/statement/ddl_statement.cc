@@ -21,6 +21,7 @@
 #include "gateway/ddl/statement/dependent_rules.h"
 #include "gateway/ddl/statement/index_statements.h"
 #include "gateway/ddl/statement/materialized_views.h"
+#include "gateway/ddl/statement/owner_statements.h"
 #include "gateway/ddl/statement/sequence_statements.h"
 #include "gateway/ddl/statement/statement_policy.h"
 #include "gateway/ddl/statement/stored_expressions.h"
@@ -303,6 +304,7 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
     get_transaction().get_reservation().release_provisional_tables();
   wait_for_table_users(statement);
   begin_ddl(removes_only_rows(statement));
+  check_owner_statement(statement);
   LoggedStatement logged = capture_statement(planned, query_string);
   if (!IsA(statement, CommentStmt)) check_oid_literals(logged.text);
   const bool restarts_sequences =

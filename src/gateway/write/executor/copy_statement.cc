@@ -153,6 +153,9 @@ class CopyReader {
   bool accept_row() {
     if (state_->escontext != nullptr && state_->escontext->error_occurred) {
       state_->escontext->error_occurred = false;
+      // A later error would show what has replaced the value in memory (CVE-2026-116310).
+      state_->cur_attname = nullptr;
+      state_->cur_attval = nullptr;
       const int64 limit = state_->opts.reject_limit;
       if (limit == 0 || state_->num_errors <= static_cast<uint64>(limit)) return false;
       ereport(ERROR, errcode(ERRCODE_INVALID_TEXT_REPRESENTATION),

@@ -84,7 +84,10 @@ EvaluatedWriter::EvaluatedWriter(const WritePlan& plan, StatementWrites& writes,
 void EvaluatedWriter::initialize_expressions() {
   const Relation relation = writes_.get_relation();
   context_ = GetPerTupleExprContext(executor_);
-  condition_ = ExecInitQual(plan_.conditions, nullptr);
+  const int view_count = list_length(plan_.condition_views);
+  foreach_ptr(Node, condition, list_copy_head(plan_.conditions, view_count)) view_conditions_ =
+      lappend(view_conditions_, ExecInitQual(lappend(NIL, condition), nullptr));
+  condition_ = ExecInitQual(list_copy_tail(plan_.conditions, view_count), nullptr);
   old_row_ = create_row_slot(relation, executor_);
   new_row_ = create_row_slot(relation, executor_);
 
@@ -204,6 +207,15 @@ bool EvaluatedWriter::has_changed_key() const {
   return false;
 }
 
+void EvaluatedWriter::check_old_row_visibility() const {
+  foreach_ptr(ExprState, condition, view_conditions_) {
+    if (ExecQual(condition, context_)) continue;
+    ereport(ERROR, errcode(ERRCODE_OBJECT_NOT_IN_PREREQUISITE_STATE),
+            errmsg("conflicting row is not visible through view \"%s\"",
+                   strVal(list_nth(plan_.condition_views, foreach_current_index(condition)))));
+  }
+}
+
 EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued,
                                                          const PendingRow& pending,
                                                          bool is_written) {
@@ -228,6 +240,7 @@ EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued
     return is_outdated(source_.get_proposed_row()) ? RowAction::kIgnore : RowAction::kWrite;
   load_old_row(*pending.row);
   context_->ecxt_scantuple = old_row_;
+  check_old_row_visibility();
   if (!ExecQual(condition_, context_)) return RowAction::kSkip;
   if (!has_assumed_values()) return RowAction::kConflict;
   if (is_deletion(queued)) return RowAction::kWrite;

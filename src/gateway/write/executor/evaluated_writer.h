@@ -93,6 +93,8 @@ class EvaluatedWriter {
   /// True if the statement has read its table, and a value that it replaces has changed since.
   bool replaces_unseen_value(const QueuedRow& queued, const PendingRow& pending);
   void write_row(const QueuedRow& queued, PendingRow& pending);
+  /// Raises an error if a written view hides the old row. Requires PostgreSQL mode.
+  void check_old_row_visibility() const;
   void skip_row(const std::string& key, const PendingRow& pending);
   void insert_unmatched_row(const QueuedRow& queued);
   void check_written_row(const QueuedRow& queued, const PendingRow& pending, RowChecks& checks);
@@ -121,6 +123,8 @@ class EvaluatedWriter {
   std::vector<ColumnId> condition_columns_;
   /// All columns if the statement can change a key, and otherwise none.
   std::vector<ColumnId> moved_columns_;
+  /// An ExprState for each of WritePlan::condition_views, and one for the remaining conditions.
+  List* view_conditions_ = NIL;
   ExprState* condition_ = nullptr;
   std::vector<ClauseState> clauses_;
   TupleTableSlot* source_slot_ = nullptr;

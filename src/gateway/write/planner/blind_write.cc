@@ -133,7 +133,7 @@ bool has_computed_value(List* assignments) {
 }
 
 void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) {
-  if (plan.command == WriteCommand::kMerge) return;
+  if (plan.command == WriteCommand::kMerge || plan.condition_views != NIL) return;
   if (plan.command == WriteCommand::kInsert || plan.command == WriteCommand::kInsertOrSkip) {
     // RETURNING must not be evaluated for a skipped row.
     plan.is_blind = plan.command == WriteCommand::kInsert || plan.returning == NIL;

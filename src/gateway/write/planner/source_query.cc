@@ -253,6 +253,7 @@ class StatementSplitter {
     query_->targetList = merge_ ? merge_->mark_nullable_columns(source_columns_) : source_columns_;
     query_->returningList = NIL;
     query_->onConflict = nullptr;
+    query_->withCheckOptions = NIL;
     return plan_;
   }
 
@@ -351,6 +352,16 @@ class StatementSplitter {
     }
   }
 
+  /// The write planner has rejected all check options but those of plan_view_conflicts.
+  void add_view_conditions() {
+    foreach_node(WithCheckOption, check, query_->withCheckOptions) {
+      if (find_subquery_attributes(check->qual) != nullptr || has_volatile_test(check->qual))
+        raise_unsupported_subquery("the WHERE clause of a view");
+      plan_.conditions = list_concat(plan_.conditions, translate_list(lappend(NIL, check->qual)));
+      plan_.condition_views = lappend(plan_.condition_views, makeString(check->relname));
+    }
+  }
+
   void split_insert() {
     foreach_node(TargetEntry, entry, query_->targetList) {
       add_source_column(entry->expr);
@@ -362,6 +373,7 @@ class StatementSplitter {
       add_source_column(value);
       plan_.source_attributes = lappend_int(plan_.source_attributes, index + 1);
     }
+    if (has_primary_key()) add_view_conditions();
     OnConflictExpr* clause = query_->onConflict;
     if (clause == nullptr) return;
     if (query_->hasSubLinks)
@@ -383,7 +395,8 @@ class StatementSplitter {
           errhint("Write f() = ANY (ARRAY(subquery))."));
     }
     add_assignments(clause->onConflictSet);
-    plan_.conditions = translate_list(flatten_boolean(clause->onConflictWhere, AND_EXPR));
+    plan_.conditions = list_concat(
+        plan_.conditions, translate_list(flatten_boolean(clause->onConflictWhere, AND_EXPR)));
   }
 
   /// True if the write node can evaluate `conjunct`, and gets the result that a scan would.

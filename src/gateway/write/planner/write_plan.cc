@@ -66,7 +66,7 @@ List* encode_write_plan(const WritePlan& plan) {
                           plan.allows_repeated_keys),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
         plan.returning, plan.blind_values, plan.program, plan.program_inputs, plan.merge_clauses,
-        plan.input_writes, plan.partition_checks}) {
+        plan.input_writes, plan.partition_checks, plan.condition_views}) {
     encoded = lappend(encoded, element);
   }
   return encoded;
@@ -80,6 +80,7 @@ WritePlan decode_write_plan(const List* encoded) {
           .source_attributes = get_list(1),
           .assignments = get_list(2),
           .conditions = get_list(3),
+          .condition_views = get_list(12),
           .assumed_values = get_list(4),
           .returning = get_list(5),
           .is_blind = get_integer(2) != 0,

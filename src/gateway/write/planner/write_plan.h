@@ -58,6 +58,8 @@ struct WritePlan {
   List* assignments = NIL;
   /// The conjuncts that an existing row must satisfy.
   List* conditions = NIL;
+  /// String: a view for each leading element of `conditions`. A row that fails it is an error.
+  List* condition_views = NIL;
   /// TargetEntry with a source Var: the source query has used this value of attribute `resno` in a
   /// way that cannot be evaluated again, so the row must still have it.
   List* assumed_values = NIL;

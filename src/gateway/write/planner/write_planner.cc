@@ -16,6 +16,7 @@
 #include "gateway/write/planner/function_calls.h"
 #include "gateway/write/planner/source_query.h"
 #include "gateway/write/planner/values_arrays.h"
+#include "gateway/write/planner/view_conflicts.h"
 #include "gateway/write/planner/with_clause.h"
 #include "gateway/write/retry/autocommit.h"
 
@@ -128,7 +129,10 @@ void check_write_statement(const Query* query) {
   const RangeTblEntry* target = rt_fetch(query->resultRelation, query->rtable);
   if (query->commandType != CMD_INSERT && !target->inh && list_partitions(target->relid) != NIL)
     raise_unsupported("ONLY with a table that has partitions", "The table holds all their rows.");
-  if (query->withCheckOptions != NIL || target->securityQuals != NIL) {
+  bool has_check_option = false;
+  foreach_node(WithCheckOption, check, query->withCheckOptions) has_check_option |=
+      check->kind != kViewConflictCheck;
+  if (has_check_option || target->securityQuals != NIL) {
     raise_unsupported("writing under row security, a security barrier or a check option",
                       "Write to the table as a role that is not subject to them.");
   }
@@ -239,8 +243,9 @@ void split_part(StatementPart& part, Query* statement) {
   }
   part.plan = split_statement(query, statement, part.relation, part.key_attributes);
   part.plan.partition_checks = part.partition_checks;
-  // Only a read shows which rows are outdated, and must not be returned.
-  if (part.plan.command == WriteCommand::kInsert && part.plan.returning != NIL &&
+  // Only a read shows which rows are outdated and must not be returned, or are hidden by a view.
+  if (part.plan.command == WriteCommand::kInsert &&
+      (part.plan.returning != NIL || part.plan.condition_views != NIL) &&
       has_version_column(part.relation)) {
     convert_to_replacing_upsert(part);
   }
