@@ -33,6 +33,9 @@ struct SharedClientAddresses {
   Address call_address;
   /// Row streams pass through this one, so that they delay no other call.
   Address stream_address;
+  /// These run the scans that need no row stream. All clients of a machine must have the same list.
+  /// If it is empty, the client runs all scans itself.
+  std::vector<Address> scan_addresses;
 };
 
 struct ClientOptions {
@@ -102,7 +105,8 @@ struct QueryPlan;
 struct QueryResult;
 namespace client_internal {
 struct Context;
-}
+class ScanCoordinator;
+}  // namespace client_internal
 
 class Client {
  public:
@@ -206,6 +210,7 @@ class Client {
 
  private:
   friend class BlockingClient;
+  friend class client_internal::ScanCoordinator;
 
   std::unique_ptr<client_internal::Context> context_;
 };

@@ -10,6 +10,7 @@
 #include "client/routing/router.h"
 #include "client/routing/server_pool.h"
 #include "client/scheduler.h"
+#include "client/shared/forwarded_read.h"
 #include "client/snapshot/cluster_clock.h"
 #include "client/snapshot/lease.h"
 #include "client/snapshot/timestamp_client.h"
@@ -98,6 +99,8 @@ struct Context {
     master.set_cluster_pin(pin);
     servers.set_cluster_pin(pin);
     router.set_cluster_pin(pin);
+    if (options.shared_client && !options.shared_client->scan_addresses.empty())
+      coordinators.emplace(base_environment, options.shared_client->scan_addresses, pin);
     servers.set_denial_check([this] { router.discover_servers(); });
     servers.set_master_source([this] { return master.get_addresses(); });
     master.set_address_source(options.find_master_addresses);
@@ -113,6 +116,8 @@ struct Context {
   bool is_closing = false;
   /// The loop runs only during the calls of a BlockingClient.
   bool is_blocking = false;
+  /// The loop serves many clients, so the executor merges the partial results of a large scan.
+  bool offloads_large_results = false;
   /// A server has delayed or rejected the last query that asked it, so scans of several tablets
   /// start with an AdmissionRound.
   bool are_queries_delayed = false;
@@ -123,6 +128,7 @@ struct Context {
   ServerPool servers;
   TimestampClient timestamps;
   Router router;
+  std::optional<CoordinatorPool> coordinators;
   WritePipeline writes;
   /// A blocking client replaces it, to renew leases on another thread.
   std::function<std::unique_ptr<SnapshotLease>(LeaseDescription)> start_lease;

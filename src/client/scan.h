@@ -1,6 +1,7 @@
 // Snapshots, scanners and leases. See client.h for threads, lifetimes and callbacks.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <memory>
 #include <optional>
@@ -83,6 +84,8 @@ struct ScanOptions {
   /// How long the query has waited in the caller's own queue. It counts toward the wait beyond
   /// which an overloaded server rejects a scan of the latest snapshot.
   Duration queue_wait{};
+  /// The plan probably returns many megabytes, which should not pass through a shared client.
+  bool expects_large_result = false;
 };
 
 /// Where the time of a scan went. A row stream reports only snapshot_choice.
@@ -104,6 +107,20 @@ struct ScanTiming {
   Duration network_time{};
 };
 
+/// What the tablets that a scan has read so far have reported beside their rows.
+struct ScanMetadata {
+  /// Also takes the responses of servers.
+  void add_metadata(const auto& other) {
+    announced_key_bits |= other.announced_key_bits;
+    catalog_commit_time = std::max(catalog_commit_time, other.catalog_commit_time);
+  }
+
+  /// See ScanResult.
+  uint64_t announced_key_bits = 0;
+  /// See ClientStatistics.
+  Timestamp catalog_commit_time;
+};
+
 /// A stream of the final rows of a plan, at one snapshot. Rows are in any order unless the plan
 /// sorts. A scan that lasts some seconds leases its snapshot. Destroying a scanner cancels it
 /// without a callback, and is allowed inside its callback.
@@ -117,6 +134,7 @@ class Scanner {
   /// Valid once read_batch has succeeded.
   virtual Timestamp get_timestamp() const = 0;
   virtual const ScanTiming& get_timing() const = 0;
+  virtual const ScanMetadata& get_metadata() const = 0;
 };
 
 struct ScanResult {

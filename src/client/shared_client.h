@@ -1,7 +1,8 @@
 // The part of a client that the processes of one machine share: the connections to the servers, the
 // choice of relays, pings and timestamp fetches. A client with ClientOptions::shared_client sends
 // all its calls here, and keeps what belongs to its own requests: routing, retries and merging. So
-// the failure of a shared client is a lost connection, and affects no outcome.
+// the failure of a shared client is a lost connection, and affects no outcome. One that listens on
+// one of SharedClientAddresses::scan_addresses also runs whole scans; see ScanCoordinator.
 //
 // Thread ownership: the environment's event loop.
 #pragma once
@@ -14,13 +15,16 @@ namespace nyala {
 
 class SharedClient {
  public:
-  /// Of `options`, it uses master_addresses, find_master_addresses and cluster_pin.
+  /// Forwarded calls use master_addresses, find_master_addresses and cluster_pin of `options`.
+  /// Forwarded scans use all but the fields for writes, for a gateway and for a shared client.
   SharedClient(Environment& environment, const ClientOptions& options);
   ~SharedClient();
 
   /// Whoever can connect to `address` acts with the environment's credentials.
   Result<void> start_listening(const Address& address);
   size_t get_client_count() const;
+  /// Of the Client that runs the forwarded scans.
+  ClientStatistics get_scan_statistics() const;
 
  private:
   class Impl;

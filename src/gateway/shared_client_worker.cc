@@ -14,6 +14,7 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/data_directory.h"
 #include "gateway/postgres/background_worker.h"
+#include "gateway/shared_state.h"
 #include "io/unix_address.h"
 
 extern "C" {
@@ -28,9 +29,10 @@ extern "C" {
 namespace nyala {
 
 struct SharedClientLayout {
-  /// The threads for calls are first, and those for row streams follow.
+  /// The threads are numbered in this order.
   size_t call_thread_count = 0;
   size_t bulk_thread_count = 0;
+  size_t scan_thread_count = 0;
 };
 
 namespace {
@@ -40,6 +42,7 @@ using namespace std::chrono_literals;
 /// Fewer threads put more calls into each system call and each fetch.
 constexpr size_t kCpusPerCallThread = 8;
 constexpr size_t kCpusPerBulkThread = 8;
+constexpr size_t kCpusPerScanThread = 4;
 /// At a shutdown, the sessions get their signal at the same time, and may have commits to finish.
 constexpr Duration kDrainTimeout = 3s;
 constexpr long kErrorDelayMicroseconds = 1'000'000;
@@ -53,8 +56,9 @@ Address get_thread_address(size_t index) {
 class SharedClientThread {
  public:
   SharedClientThread(const ConnectOptions& options, const Address& address)
-      : environment_(get_or_throw(create_real_environment(
-            {.executor_thread_count = 1, .credentials_directory = options.credentials_directory}))),
+      : environment_(get_or_throw(
+            create_real_environment({.executor_thread_count = kCpusPerScanThread,
+                                     .credentials_directory = options.credentials_directory}))),
         client_(*environment_, options.client) {
     get_or_throw(client_.start_listening(address));
   }
@@ -90,7 +94,7 @@ class SharedClientThread {
   std::thread thread_;
 };
 
-/// Each session takes up to four descriptors.
+/// Each session takes up to four descriptors, and one in each scan thread.
 void raise_descriptor_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
@@ -112,10 +116,13 @@ bool wait_for_shutdown() {
 void run_shared_client() {
   retain_freed_memory();
   raise_descriptor_limit();
-  const ConnectOptions options = make_direct_options();
+  ConnectOptions options = make_direct_options();
+  options.client.avoidance_table = &get_shared_state().avoidance_table;
   // It is not destroyed after an error, when the threads still run.
   auto& threads = *new std::list<SharedClientThread>();
-  for (size_t index = 0; index < get_layout().call_thread_count + get_layout().bulk_thread_count;
+  const SharedClientLayout& layout = get_layout();
+  for (size_t index = 0;
+       index < layout.call_thread_count + layout.bulk_thread_count + layout.scan_thread_count;
        ++index) {
     threads.emplace_back(options, get_thread_address(index));
   }
@@ -131,7 +138,8 @@ void register_shared_client_worker() {
   cpp_call([] {
     const size_t cpu_count = get_available_cpu_count();
     get_layout() = {(cpu_count + kCpusPerCallThread - 1) / kCpusPerCallThread,
-                    (cpu_count + kCpusPerBulkThread - 1) / kCpusPerBulkThread};
+                    (cpu_count + kCpusPerBulkThread - 1) / kCpusPerBulkThread,
+                    (cpu_count + kCpusPerScanThread - 1) / kCpusPerScanThread};
   });
   register_early_worker("nyala shared client", "nyala_run_shared_client");
 }
@@ -139,8 +147,14 @@ void register_shared_client_worker() {
 SharedClientAddresses choose_shared_client() {
   const SharedClientLayout& layout = get_layout();
   const auto number = static_cast<size_t>(MyProcNumber);
-  return {get_thread_address(number % layout.call_thread_count),
-          get_thread_address(layout.call_thread_count + number % layout.bulk_thread_count)};
+  SharedClientAddresses addresses{
+      get_thread_address(number % layout.call_thread_count),
+      get_thread_address(layout.call_thread_count + number % layout.bulk_thread_count)};
+  for (size_t index = 0; index < layout.scan_thread_count; ++index) {
+    addresses.scan_addresses.push_back(
+        get_thread_address(layout.call_thread_count + layout.bulk_thread_count + index));
+  }
+  return addresses;
 }
 
 }  // namespace nyala

@@ -39,6 +39,8 @@ class MultiplexedCall {
   void allow_response_delay();
   /// `server_cluster_id` is 0 if it is unknown.
   void send_response(std::string_view response, uint64_t server_cluster_id);
+  /// The same without a copy, and without a delay.
+  void send_shared_response(const SharedBytes& response, uint64_t server_cluster_id);
   void send_error(const Error& error);
   /// Closes the caller's connection to the server with `error`, or with kConnectionLost if another
   /// of its calls was forwarded with a different connection_number.

@@ -15,7 +15,8 @@ ClientHost::ClientHost(Workload& workload, std::string host_name, ClientOptions 
       machine_(workload.simulation.get_machine(host_name_)),
       producer_log_{.client_id = {hash_bytes(host_name_)}} {
   if (hash_bytes(host_name_, workload.scenario.simulation.seed) % 3 == 0) {
-    options_.shared_client = {host_name_ + ":1", host_name_ + ":2"};
+    options_.shared_client = {
+        host_name_ + ":1", host_name_ + ":2", {host_name_ + ":3", host_name_ + ":4"}};
   }
 }
 
@@ -58,8 +59,10 @@ void ClientHost::start_process() {
 
 void ClientHost::start_shared_clients(Environment& environment) {
   shared_clients_.clear();
-  for (const Address& address :
-       {options_.shared_client->call_address, options_.shared_client->stream_address}) {
+  std::vector<Address> addresses{options_.shared_client->call_address,
+                                 options_.shared_client->stream_address};
+  addresses.append_range(options_.shared_client->scan_addresses);
+  for (const Address& address : addresses) {
     check_ok(shared_clients_.emplace_back(environment, options_).start_listening(address));
   }
 }

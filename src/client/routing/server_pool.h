@@ -63,6 +63,8 @@ class ServerPool {
   }
   /// Excludes pings.
   uint64_t get_call_count() const { return call_count_; }
+  /// Counts a call that is sent by other means, and returns the new get_call_count.
+  uint64_t allocate_call_number() { return ++call_count_; }
 
   /// See ClientOptions::get_gateway_generation and ClientStatistics::last_confirmed_call.
   void set_generation_source(std::function<uint64_t()> source) {

@@ -66,8 +66,7 @@ Result<void> ReadFanOut::accept_timestamp(Timestamp timestamp) {
 
 MergedRead::MergedRead(Context& context, std::vector<RemoteTablet*> tablets,
                        const ReadSettings& settings, const ScanPlan& plan)
-    : ReadFanOut(context, kScanMethod, std::move(tablets), settings),
-      merger_(plan, context.options.max_merge_bytes) {}
+    : ReadFanOut(context, kScanMethod, std::move(tablets), settings), merger_(context, plan) {}
 
 std::string MergedRead::encode_request(std::span<const uint32_t> positions, Duration timeout) {
   return encode_message(make_request(positions, timeout));
@@ -75,7 +74,7 @@ std::string MergedRead::encode_request(std::span<const uint32_t> positions, Dura
 
 Result<std::vector<TabletError>> MergedRead::handle_response(const Result<SharedBytes>& bytes) {
   ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<ScanResponse>(bytes));
-  add_announced_keys(response.announced_key_bits);
+  add_metadata(response);
   ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets(response.covered_tablets));
   if (is_claimed && !response.covered_tablets.empty()) {
     RETURN_IF_ERROR(accept_timestamp(response.snapshot));
@@ -85,7 +84,7 @@ Result<std::vector<TabletError>> MergedRead::handle_response(const Result<Shared
         context_.router.observe_leader(*get_tablet_set().tablets[*position], address);
       }
     }
-    RETURN_IF_ERROR(merger_.add_partial_result(response.partial_result.get_view()));
+    RETURN_IF_ERROR(merger_.add_partial_result(response.partial_result));
   }
   return std::move(response.errors);
 }
@@ -121,7 +120,7 @@ std::string ChunkRead::encode_request(std::span<const uint32_t> positions, Durat
 
 Result<std::vector<TabletError>> ChunkRead::handle_response(const Result<SharedBytes>& bytes) {
   ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<ReadChunkResponse>(bytes));
-  add_announced_keys(response.announced_key_bits);
+  add_metadata(response);
   for (TabletChunk& chunk : response.chunks) {
     ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets({&chunk.tablet_id, 1}));
     if (!is_claimed) continue;

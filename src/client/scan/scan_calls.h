@@ -7,7 +7,7 @@
 #include "client/routing/fan_out.h"
 #include "client/routing/tablet_selection.h"
 #include "client/scan.h"
-#include "exec/scan_merger.h"
+#include "client/scan/partial_result_merger.h"
 
 namespace nyala::client_internal {
 
@@ -24,8 +24,8 @@ struct ReadSettings {
   bool is_new_query = false;
   /// Only for a row stream.
   std::optional<ChangeSelection> changes;
-  /// If set, it accumulates that field of the responses, and must outlive the fan-outs.
-  uint64_t* announced_key_bits = nullptr;
+  /// If set, it accumulates that of the responses, and must outlive the fan-outs.
+  ScanMetadata* metadata = nullptr;
 };
 
 class ReadFanOut : public FanOut {
@@ -42,8 +42,8 @@ class ReadFanOut : public FanOut {
   ScanRequest make_request(std::span<const uint32_t> positions, Duration timeout) const;
   /// Adopts or checks the timestamp of a response that served tablets.
   Result<void> accept_timestamp(Timestamp timestamp);
-  void add_announced_keys(uint64_t key_bits) const {
-    if (settings_.announced_key_bits != nullptr) *settings_.announced_key_bits |= key_bits;
+  void add_metadata(const auto& response) const {
+    if (settings_.metadata != nullptr) settings_.metadata->add_metadata(response);
   }
 
  private:
@@ -52,14 +52,12 @@ class ReadFanOut : public FanOut {
 
 class MergedRead : public ReadFanOut {
  public:
+  /// `plan` must outlive the read.
   MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
              const ScanPlan& plan);
 
-  /// These require that the fan-out has succeeded. See ScanMerger.
-  std::optional<ScanPlan> plan_next_round(const ScanPlan& plan) const {
-    return merger_.plan_next_round(plan);
-  }
-  Result<ColumnBatch> take_result() { return merger_.take_result(); }
+  /// These require that the fan-out has succeeded. See PartialResultMerger.
+  void finish_merge(Callback<MergedRows> on_result) { merger_.finish_merge(std::move(on_result)); }
   const ScanTiming& get_timing() const { return timing_; }
 
  private:
@@ -68,7 +66,7 @@ class MergedRead : public ReadFanOut {
 
   void record_timing(const ScanResponse& response);
 
-  ScanMerger merger_;
+  PartialResultMerger merger_;
   ScanTiming timing_;
 };
 

@@ -7,7 +7,9 @@
 #include "client/scan/snapshot_coverage.h"
 #include "common/data/hidden_key.h"
 #include "exec/aggregate/top_groups.h"
+#include "exec/plan/index_filter.h"
 #include "exec/plan/key_selection.h"
+#include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
 #include "protocol/admission_protocol.h"
 
@@ -16,6 +18,10 @@ namespace {
 
 /// A plan that returns at most this many rows is read with one request per server.
 constexpr uint64_t kMaxMergedRowCount = 4096;
+/// An index lookup that returns more rows starts again as a row stream.
+constexpr uint64_t kMaxLookupRowCount = 256;
+/// Decoding a larger plan would delay the coordinator's other scans.
+constexpr size_t kMaxForwardedPlanBytes = 64 << 10;
 /// Equals the servers' default of ReplicaHostOptions::max_client_clock_lead.
 constexpr Duration kMaxSnapshotLead = std::chrono::milliseconds(500);
 constexpr Duration kMinFetchDelay = std::chrono::milliseconds(1);
@@ -33,6 +39,11 @@ void list_filtered_keys(ScanPlan& plan, const Schema& schema) {
   if (selection.keys && selection.keys->size() <= kMaxMergedRowCount) {
     plan.keys = std::move(selection.keys);
   }
+}
+
+bool is_index_lookup(const ScanPlan& plan, const Schema& schema) {
+  return !plan.keys && !plan.limit && plan.filter && validate_scan_plan(plan, schema) &&
+         exec::has_index_filter(plan.filter, schema);
 }
 
 ColumnBatch copy_leading_rows(const ColumnBatch& batch, size_t row_count) {
@@ -57,6 +68,8 @@ bool has_plan_types(const ColumnBatch& batch, const ScanPlan& plan, const ScanOp
 }
 
 }  // namespace
+
+std::string describe_scan(const Table& table) { return "scan of table " + table.name; }
 
 TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan> plan,
                            ScanOptions options)
@@ -83,6 +96,13 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
   if (options_.changes && has_hidden_key(table_->schema))
     options_.changes->includes_replaced_rows = true;
   uses_stream_ = options_.changes || needs_stream(plan_);
+  if (uses_stream_ && !options_.changes && is_index_lookup(plan_, routes.table->schema)) {
+    plan_.limit = kMaxLookupRowCount + 1;
+    has_tentative_limit_ = true;
+    uses_stream_ = false;
+  }
+  may_forward_ = context_.coordinators && !is_scan_part(options_) &&
+                 !options_.expects_large_result && plan_.limit.value_or(0) <= kMaxMergedRowCount;
   start_scan();
 }
 
@@ -173,10 +193,14 @@ void TableScanner::start_scan() {
   Result<void> result = bind_plan();
   if (result && options_.snapshot) {
     if (may_miss_tablets() && !has_verified_routes_) return verify_snapshot_routes();
+    const size_t tablet_count = tablets_.size();
     skip_later_tablets(*bound_plan_->get_routes(), *options_.snapshot, tablets_);
+    // A coordinator gets only the snapshot's timestamp.
+    may_forward_ &= tablets_.size() == tablet_count;
     result = check_snapshot(*options_.snapshot);
   }
   if (!result) return fail_scan(std::move(result).error());
+  if (forward_scan()) return;
   issued_ = options_.snapshot && options_.snapshot->issued ? *options_.snapshot->issued
                                                            : IssuedTimestamp{};
   is_new_query_ = false;
@@ -184,6 +208,31 @@ void TableScanner::start_scan() {
     return start_reading(SnapshotMode::kAtTimestamp, options_.snapshot->timestamp);
   }
   choose_snapshot();
+}
+
+bool TableScanner::forward_scan() {
+  if (!may_forward_ || uses_stream_ || tablets_.empty()) return false;
+  SharedBytes encoded_plan(encode_scan_plan(plan_));
+  if (encoded_plan.get_size() > kMaxForwardedPlanBytes) return false;
+  if (options_.snapshot) {
+    timestamp_ = options_.snapshot->timestamp;
+    schedule_lease();
+  }
+  forwarded_read_ = std::make_unique<ForwardedRead>(
+      context_, bound_plan_->get_routes()->table, plan_, std::move(encoded_plan), options_,
+      std::bind_front(&TableScanner::handle_forwarded_read, this));
+  return true;
+}
+
+void TableScanner::handle_forwarded_read(ForwardedResult result) {
+  if (result.status != ForwardedScanStatus::kFinished) {
+    may_forward_ = result.status == ForwardedScanStatus::kNewerTable;
+    return start_scan();
+  }
+  timestamp_ = result.timestamp;
+  timing_ = std::move(result.timing);
+  metadata_.add_metadata(result.metadata);
+  result.rows ? finish_scan(*std::move(result.rows)) : fail_scan(std::move(result.rows).error());
 }
 
 void TableScanner::choose_snapshot() {
@@ -249,7 +298,7 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
   const ReadSettings settings{
       bound_plan_,         snapshot_mode, timestamp,     options_.replica_preference,
       get_retry_timeout(), issued_,       is_new_query_, options_.changes,
-      &announced_key_bits_};
+      &metadata_};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
   // The consumer may not run the loop again for a long time, so a timer would not do for a scan
   // that cannot start again at a later snapshot.
@@ -273,14 +322,23 @@ void TableScanner::handle_merged_read(const Result<void>& result) {
   if (!result) return handle_read_failure(result.error());
   timestamp_ = merged_read_->get_timestamp();
   timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
-  if (const std::optional<ScanPlan> next_plan = merged_read_->plan_next_round(plan_)) {
-    return start_next_round(*next_plan);
-  }
-  Result<ColumnBatch> rows = merged_read_->take_result();
-  if (!rows) return fail_scan(std::move(rows).error());
-  if (rows->row_count > 0) merged_result_ = *std::move(rows);
+  merged_read_->finish_merge([this](Result<MergedRows> merged) {
+    if (!merged) return handle_read_failure(merged.error());
+    merged->next_plan ? start_next_round(*merged->next_plan) : finish_scan(std::move(merged->rows));
+  });
+}
+
+void TableScanner::finish_scan(ColumnBatch rows) {
+  if (has_tentative_limit_ && rows.row_count == plan_.limit) return restart_as_stream();
+  if (rows.row_count > 0) merged_result_ = std::move(rows);
   stop_reading();
   deliver_batch();
+}
+
+void TableScanner::restart_as_stream() {
+  if (std::exchange(has_tentative_limit_, false)) plan_.limit.reset();
+  uses_stream_ = true;
+  start_scan();
 }
 
 // `plan` is right only at this snapshot, so plan_ stays as it is, for start_scan to use another.
@@ -306,8 +364,7 @@ void TableScanner::handle_read_failure(const Error& error) {
     return is_new_query_ ? wait_for_admission() : start_choice(/*is_admitted=*/false);
   }
   if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {
-    uses_stream_ = true;  // The rows are too large for one response.
-    return start_scan();
+    return restart_as_stream();  // The rows are too large for one response.
   }
   // A read of the latest state that was delayed past the history window can read a later one.
   if (error.code == ErrorCode::kSnapshotTooOld && !options_.snapshot && delivered_row_count_ == 0 &&
@@ -348,6 +405,7 @@ void TableScanner::stop_reading() {
   choice_.reset();
   fetch_timer_.cancel_timer();
   merged_read_.reset();
+  forwarded_read_.reset();
   stream_.reset();
   lease_.reset();
   earlier_lease_.reset();
@@ -360,7 +418,7 @@ void TableScanner::fail_scan(Error error) {
   }
   stop_reading();
   merged_result_.reset();
-  error_ = add_context(error, fmt::format("scan of table {}", table_->name)).error();
+  error_ = add_context(error, describe_scan(*table_)).error();
   deliver_batch();
 }
 
@@ -429,7 +487,7 @@ void RowCollector::read_batch() {
     }
     if (!batch) return read_batch();
     result_.timestamp = scanner_.get_timestamp();
-    result_.announced_key_bits = scanner_.get_announced_key_bits();
+    result_.announced_key_bits = scanner_.get_metadata().announced_key_bits;
     std::exchange(on_result_,
                   nullptr)(batch->transform([this](const auto&) { return std::move(result_); }));
   });

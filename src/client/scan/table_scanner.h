@@ -9,13 +9,18 @@
 #include "client/scan/admission_round.h"
 #include "client/scan/row_stream.h"
 #include "client/scan/scan_calls.h"
+#include "client/shared/forwarded_read.h"
 #include "client/snapshot/latest_snapshot.h"
 
 namespace nyala::client_internal {
 
+/// Returns the prefix of the messages of a scan's errors.
+std::string describe_scan(const Table& table);
+
 /// If one server leads all tablets, it chooses the latest snapshot as part of the read. Otherwise,
 /// or if that fails, the fetch of a timestamp precedes the read, which any replica can then serve.
-/// A top N of groups may need a second round at the same timestamp.
+/// A top N of groups may need a second round at the same timestamp. A client with coordinators only
+/// checks the plan and the snapshot, and forwards a scan that needs no row stream.
 class TableScanner : public Scanner {
  public:
   using BatchResult = Result<std::optional<ColumnBatch>>;
@@ -26,12 +31,14 @@ class TableScanner : public Scanner {
   void read_batch(Callback<std::optional<ColumnBatch>> on_batch) override;
   Timestamp get_timestamp() const override { return timestamp_; }
   const ScanTiming& get_timing() const override { return timing_; }
-  uint64_t get_announced_key_bits() const { return announced_key_bits_; }
+  const ScanMetadata& get_metadata() const override { return metadata_; }
 
   /// Returns what read_batch would deliver, if that needs no waiting.
   std::optional<BatchResult> poll_batch();
   /// True once the scan sends no more requests.
-  bool has_finished_reading() const { return !stream_ && !merged_read_ && !is_preparing_; }
+  bool has_finished_reading() const {
+    return !stream_ && !merged_read_ && !forwarded_read_ && !is_preparing_;
+  }
   /// Ends the scan. A pending read_batch gets `error`.
   void fail_scan(Error error);
 
@@ -40,6 +47,9 @@ class TableScanner : public Scanner {
   Result<void> bind_plan();
   Result<void> check_snapshot(const Snapshot& snapshot) const;
   void start_scan();
+  /// Returns false if the scan must read the tablets itself.
+  bool forward_scan();
+  void handle_forwarded_read(ForwardedResult result);
   bool may_miss_tablets() const;
   void verify_routes(Task on_verified);
   void verify_snapshot_routes();
@@ -51,6 +61,8 @@ class TableScanner : public Scanner {
   void start_choice(bool is_admitted);
   void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
   void handle_merged_read(const Result<void>& result);
+  void finish_scan(ColumnBatch rows);
+  void restart_as_stream();
   void start_next_round(const ScanPlan& plan);
   void handle_stream_progress(const Result<void>& result);
   void handle_read_failure(const Error& error);
@@ -68,12 +80,15 @@ class TableScanner : public Scanner {
   std::shared_ptr<const BoundPlan> bound_plan_;
   std::vector<RemoteTablet*> tablets_;
   bool uses_stream_ = false;
+  /// The plan is an index lookup without a limit of its own. It streams if it reaches this one.
+  bool has_tentative_limit_ = false;
+  bool may_forward_ = false;
   Timestamp timestamp_;
   /// See ScanRequest for these two.
   IssuedTimestamp issued_;
   bool is_new_query_ = false;
   ScanTiming timing_;
-  uint64_t announced_key_bits_ = 0;
+  ScanMetadata metadata_;
 
   /// Waiting for the master, for admission or for the choice of the snapshot.
   bool is_preparing_ = false;
@@ -84,6 +99,7 @@ class TableScanner : public Scanner {
   std::unique_ptr<SnapshotChoice> choice_;
   Timer fetch_timer_;
   std::unique_ptr<MergedRead> merged_read_;
+  std::unique_ptr<ForwardedRead> forwarded_read_;
   std::unique_ptr<RowStream> stream_;
   std::unique_ptr<SnapshotLease> lease_;
   /// On ChangeSelection::since.

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "client/shared/scan_coordinator.h"
 #include "client/shared/shared_protocol.h"
 #include "client/snapshot/timestamp_client.h"
 #include "io/multiplexer.h"
@@ -50,6 +51,7 @@ class SharedClient::Impl {
         masters_(environment),
         timestamps_(environment, scheduler_, clock_, servers_),
         raised_timestamps_(environment, scheduler_, clock_, servers_),
+        coordinator_(environment, add_cluster_pin(options)),
         multiplexer_(environment, std::bind_front(&Impl::handle_call, this)) {
     servers_.set_cluster_pin(cluster_pin_);
     servers_.set_master_source([this] { return list_master_addresses(); });
@@ -58,8 +60,14 @@ class SharedClient::Impl {
   }
 
   RpcMultiplexer& get_multiplexer() { return multiplexer_; }
+  const ScanCoordinator& get_coordinator() const { return coordinator_; }
 
  private:
+  ClientOptions add_cluster_pin(ClientOptions options) const {
+    options.cluster_pin = cluster_pin_;
+    return options;
+  }
+
   std::vector<Address> list_master_addresses() const {
     std::vector<Address> addresses;
     if (options_.find_master_addresses) addresses = options_.find_master_addresses();
@@ -71,6 +79,8 @@ class SharedClient::Impl {
       call->send_error({ErrorCode::kUnavailable,
                         fmt::format("the shared client belongs to cluster {:016x}, not to {:016x}",
                                     cluster_pin_->load(), call->cluster_id)});
+    } else if (call->method == kForwardedScanMethod) {
+      coordinator_.handle_call(call);
     } else if (call->method == kSharedFetchMethod) {
       fetch_timestamp(call);
     } else if (call->method >= kFirstMasterMethod && call->method <= kLastMasterMethod) {
@@ -212,6 +222,7 @@ class SharedClient::Impl {
   TimestampClient raised_timestamps_;
   /// Indexed by RemoteServer::index.
   std::deque<ServerQueue> queues_;
+  ScanCoordinator coordinator_;
   /// Its destruction cancels calls through the other members.
   RpcMultiplexer multiplexer_;
 };
@@ -223,6 +234,10 @@ SharedClient::~SharedClient() = default;
 
 Result<void> SharedClient::start_listening(const Address& address) {
   return impl_->get_multiplexer().start_listening(address);
+}
+
+ClientStatistics SharedClient::get_scan_statistics() const {
+  return impl_->get_coordinator().get_statistics();
 }
 
 size_t SharedClient::get_client_count() const {

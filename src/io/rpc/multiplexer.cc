@@ -89,6 +89,11 @@ struct MultiplexedChannel {
     if (call && call->on_cancel) std::exchange(call->on_cancel, nullptr)();
   }
 
+  FrameHeader make_header(uint64_t call_id, uint64_t server_cluster_id) const {
+    return {
+        FrameKind::kResponse, 0, call_id, 0, server_cluster_id, version_gate.get_cluster_version()};
+  }
+
   Caller& caller;
   const VersionGate& version_gate;
   const uint64_t id;
@@ -108,10 +113,17 @@ void MultiplexedCall::allow_response_delay() {
 
 void MultiplexedCall::send_response(std::string_view response, uint64_t server_cluster_id) {
   if (!is_pending()) return;
-  channel_->caller.send_response(channel_->id,
-                                 {FrameKind::kResponse, 0, call_id_, 0, server_cluster_id,
-                                  channel_->version_gate.get_cluster_version()},
+  channel_->caller.send_response(channel_->id, channel_->make_header(call_id_, server_cluster_id),
                                  response, allows_delay_);
+  channel_->remove_call(call_id_);
+}
+
+void MultiplexedCall::send_shared_response(const SharedBytes& response,
+                                           uint64_t server_cluster_id) {
+  if (!is_pending()) return;
+  const ChannelFrameHeaders headers(channel_->id,
+                                    channel_->make_header(call_id_, server_cluster_id));
+  channel_->caller.flush_link().send_shared_frame(headers.get_bytes(), response);
   channel_->remove_call(call_id_);
 }
 

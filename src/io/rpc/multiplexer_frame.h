@@ -26,13 +26,19 @@ inline void send_channel_event(Connection& link, ChannelHeader header, std::stri
   link.send_frame({reinterpret_cast<const char*>(&header), sizeof header}, body);
 }
 
+struct [[gnu::packed]] ChannelFrameHeaders {
+  ChannelFrameHeaders(uint64_t channel_id, FrameHeader header)
+      : channel{ChannelEvent::kFrame, channel_id}, frame(header) {}
+
+  std::string_view get_bytes() const { return {reinterpret_cast<const char*>(this), sizeof *this}; }
+
+  ChannelHeader channel;
+  FrameHeader frame;
+};
+
 inline void send_channel_frame(Connection& link, uint64_t channel_id, FrameHeader header,
                                std::string_view body) {
-  const struct [[gnu::packed]] {
-    ChannelHeader channel;
-    FrameHeader frame;
-  } headers{{ChannelEvent::kFrame, channel_id}, header};
-  link.send_frame({reinterpret_cast<const char*>(&headers), sizeof headers}, body);
+  link.send_frame(ChannelFrameHeaders(channel_id, header).get_bytes(), body);
 }
 
 /// Removes the header from `frame`. A truncated frame gives a header of no valid event.

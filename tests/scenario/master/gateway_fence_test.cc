@@ -1,4 +1,5 @@
 // Acknowledged DDL is in force on every gateway: the masters wait for one, or have it rejected.
+#include "client/shared_client.h"
 #include "protocol/catalog_change_methods.h"
 #include "protocol/catalog_read_methods.h"
 #include "protocol/ddl_entry.h"
@@ -96,6 +97,40 @@ TEST_F(GatewayFenceTest, an_unresponsive_gateway_is_served_until_it_misses_ddl) 
   EXPECT_EQ(count_serving_tablets(table, unresponsive.request.gateway_generation()), 0);
   EXPECT_EQ(count_serving_tablets(table, running.request.gateway_generation()), 10);
   EXPECT_TRUE(run_ddl(1s));
+}
+
+TEST_F(GatewayFenceTest, a_scan_coordinator_serves_no_client_with_a_fenced_generation) {
+  start_cluster(1, 3);
+  const TableHandle table = create_table("events", 10);
+  const Gateway& running = start_gateway();
+  Gateway& unresponsive = start_gateway();
+  unresponsive.is_polling = false;
+  ASSERT_TRUE(run_ddl());
+  Environment& environment = cluster_->create_client_environment("shared");
+  ClientOptions options{.master_addresses = client_->get_master_client().get_addresses(),
+                        .shared_client = {{"shared:1", "shared:1", {"shared:1"}}}};
+  SharedClient shared_client(environment, options);
+  ASSERT_TRUE(shared_client.start_listening("shared:1"));
+  options.get_gateway_generation = [&] { return running.request.gateway_generation(); };
+  Client current_client(environment, options);
+  options.get_gateway_generation = [&] { return unresponsive.request.gateway_generation(); };
+  Client fenced_client(environment, options);
+  // The offset is that of the fenced client's scan from the other's.
+  for (Duration offset = -5ms; offset < 5ms; offset += 100us) {
+    std::map<Client*, Result<ScanResult>> results;
+    std::array clients{&current_client, &fenced_client};
+    if (offset < 0s) std::ranges::reverse(clients);
+    for (Client* client : clients) {
+      client->collect_rows(table, {.aggregates = {{}}, .is_aggregation = true}, {},
+                           [&, client](Result<ScanResult> result) { results[client] = result; });
+      run_for(abs(offset));
+    }
+    ASSERT_TRUE(wait_until([&] { return results.size() == 2; }));
+    ASSERT_TRUE(results[&current_client]);
+    ASSERT_FALSE(results[&fenced_client]);
+    ASSERT_EQ(results[&fenced_client].error().code, ErrorCode::kStaleCatalog);
+  }
+  EXPECT_EQ(fenced_client.get_statistics().last_confirmed_call, 0);
 }
 
 TEST_F(GatewayFenceTest, an_isolated_server_confirms_no_evicted_gateway) {

@@ -1,0 +1,54 @@
+// Merges the servers' partial results of one scan, without blocking a shared event loop.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/operation.h"
+#include "common/bytes.h"
+#include "exec/scan_merger.h"
+#include "io/lifetime.h"
+
+namespace nyala::client_internal {
+
+struct Context;
+
+/// With Context::offloads_large_results, a larger result is processed on the executor.
+inline constexpr size_t kMaxInlineResultBytes = 256 << 10;
+
+struct MergedRows {
+  /// See ScanMerger::plan_next_round. If it is set, `rows` is empty.
+  std::optional<ScanPlan> next_plan;
+  ColumnBatch rows;
+};
+
+/// Thread ownership: the context's event loop. At most one executor task uses its ScanMerger.
+class PartialResultMerger {
+ public:
+  /// `plan` must outlive the merger.
+  PartialResultMerger(Context& context, const ScanPlan& plan);
+  PartialResultMerger(const PartialResultMerger&) = delete;
+  ~PartialResultMerger();
+
+  /// An error may instead be reported by a later call.
+  Result<void> add_partial_result(const SharedBytes& partial_result);
+  /// Call it once. `on_result` may run inside this call, and may destroy the merger.
+  void finish_merge(Callback<MergedRows> on_result);
+
+ private:
+  void start_task();
+
+  Context& context_;
+  const ScanPlan& plan_;
+  /// Null while a task has it.
+  std::unique_ptr<ScanMerger> merger_;
+  size_t total_bytes_ = 0;
+  bool is_offloaded_ = false;
+  std::vector<SharedBytes> queued_results_;
+  std::optional<Error> error_;
+  Callback<MergedRows> on_result_;
+  Lifetime lifetime_;
+};
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,96 @@
+#include "client/shared/forwarded_read.h"
+
+#include "client/context.h"
+#include "client/shared/shared_protocol.h"
+#include "io/multiplexer.h"
+
+namespace nyala::client_internal {
+namespace {
+
+Result<ColumnBatch> decode_rows(const SharedBytes& encoded) {
+  if (encoded.get_size() == 0) return ColumnBatch{};
+  ByteReader reader(encoded.get_view());
+  return read_column_batch(reader);
+}
+
+}  // namespace
+
+CoordinatorPool::CoordinatorPool(Environment& environment, std::span<const Address> addresses,
+                                 const std::shared_ptr<ClusterPin>& cluster_pin)
+    : default_index_(environment.get_random().draw_below(addresses.size())) {
+  for (const Address& address : addresses) {
+    links_
+        .emplace_back(create_multiplexed_environment(
+            environment, {.address = address, .is_bulk_method = [](RpcMethod) { return false; }}))
+        .rpc_client.set_cluster_pin(cluster_pin);
+  }
+}
+
+RpcClient& CoordinatorPool::choose_coordinator(const Table& table, const ScanPlan& plan) {
+  const bool is_reusable = !plan.keys && (plan.is_aggregation || !plan.sort_keys.empty());
+  return links_[is_reusable ? table.id.value % links_.size() : default_index_].rpc_client;
+}
+
+ForwardedRead::ForwardedRead(Context& context, TableHandle table, const ScanPlan& plan,
+                             SharedBytes encoded_plan, const ScanOptions& options,
+                             std::move_only_function<void(ForwardedResult)> on_done)
+    : context_(context),
+      table_(std::move(table)),
+      coordinator_(context.coordinators->choose_coordinator(*table_, plan)),
+      request_{.table_id = table_->id,
+               .table_version = TableVersion::get_version(*table_),
+               .plan = std::move(encoded_plan),
+               .prefers_followers = options.replica_preference == ReplicaPreference::kFollower,
+               .timeout = options.timeout,
+               .queue_wait = options.queue_wait},
+      on_done_(std::move(on_done)) {
+  if (options.snapshot) request_.snapshot = options.snapshot->timestamp;
+  if (options.snapshot && options.snapshot->issued) request_.issued = *options.snapshot->issued;
+  send_request();
+}
+
+ForwardedRead::~ForwardedRead() { coordinator_.cancel_call(kSharedClientAddress, call_id_); }
+
+void ForwardedRead::send_request() {
+  request_.generation = context_.servers.get_gateway_generation();
+  call_number_ = context_.servers.allocate_call_number();
+  call_id_ = coordinator_.send_call(
+      kSharedClientAddress, kForwardedScanMethod, encode_message(request_),
+      ServerPool::kMaxCallDuration,
+      lifetime_.guard_callback(std::bind_front(&ForwardedRead::handle_response, this)));
+}
+
+void ForwardedRead::handle_response(const Result<SharedBytes>& bytes) {
+  Result<ForwardedScanResponse> response = bytes.and_then(decode_message<ForwardedScanResponse>);
+  if (response && response->status == ForwardedScanStatus::kNeedsTable && !request_.table) {
+    request_.table = EncodedTable::encode_fields(*context_.router.get_current_routes(table_));
+    return send_request();
+  }
+  ForwardedResult result = response ? accept_response(*std::move(response)) : ForwardedResult{};
+  std::exchange(on_done_, nullptr)(std::move(result));
+}
+
+ForwardedResult ForwardedRead::accept_response(ForwardedScanResponse response) {
+  if (response.status == ForwardedScanStatus::kNewerTable && response.table) {
+    const Result<TableHandle> table = response.table->decode_fields();
+    if (!table) return {};
+    context_.router.resolve_table(*table);
+    return {.status = ForwardedScanStatus::kNewerTable};
+  }
+  // The servers have checked only the coordinator's generation, which stands for this client's if
+  // it is not greater. Otherwise this client's own calls show whether it is fenced.
+  const uint64_t generation = context_.servers.get_gateway_generation();
+  if (response.status != ForwardedScanStatus::kFinished ||
+      (generation != 0 && generation < response.generation) ||
+      (response.error && response.error->code == ErrorCode::kStaleCatalog)) {
+    return {};
+  }
+  if (response.is_confirmed) context_.servers.record_confirmed_call(call_number_);
+  context_.clock.observe_clock(response.server_clock);
+  context_.servers.observe_catalog_commit_time(response.metadata.catalog_commit_time);
+  return {ForwardedScanStatus::kFinished,
+          response.error ? std::unexpected(*std::move(response.error)) : decode_rows(response.rows),
+          response.timestamp, std::move(response.timing), response.metadata};
+}
+
+}  // namespace nyala::client_internal
