@@ -74,7 +74,7 @@ auto run_without_gil(Function function) {
 }
 
 template <class Function>
-auto call_client(SharedClient& client, Function function) {
+auto call_client(PythonClient& client, Function function) {
   return run_without_gil([&] { return client.use_client(function); });
 }
 
@@ -124,7 +124,7 @@ struct ExportedRows {
 };
 
 struct NativeScanner {
-  std::shared_ptr<SharedClient> client;
+  std::shared_ptr<PythonClient> client;
   std::shared_ptr<Scanner> scanner;
   std::shared_ptr<arrow::Schema> schema;
   EnumLabelDecoder labels;
@@ -140,7 +140,7 @@ struct NativeScanner {
   }
 };
 
-NativeScanner open_scanner(SharedClient& client, ScanPart part) {
+NativeScanner open_scanner(PythonClient& client, ScanPart part) {
   std::vector<ColumnId> columns;
   for (const Expression& projection : part.plan.projections) columns.push_back(projection.column);
   return call_client(client, [&](BlockingClient& blocking) -> Result<NativeScanner> {
@@ -177,7 +177,7 @@ struct NativeLease {
 };
 
 struct NativeTable {
-  std::shared_ptr<SharedClient> client;
+  std::shared_ptr<PythonClient> client;
   TableHandle table;
 
   /// Returns the newest version that the client knows.
@@ -317,7 +317,7 @@ struct NativeTable {
 };
 
 struct NativeTransaction {
-  std::shared_ptr<SharedClient> client;
+  std::shared_ptr<PythonClient> client;
   std::shared_ptr<Transaction> transaction;
   std::map<TableId, TableHandle> tables;
 
@@ -362,7 +362,7 @@ struct NativeTransaction {
   }
 };
 
-std::shared_ptr<SharedClient> connect_client(const std::optional<std::string>& directory,
+std::shared_ptr<PythonClient> connect_client(const std::optional<std::string>& directory,
                                              Names masters, std::string credentials,
                                              double timeout_seconds, bool ignores_sql_rules) {
   retain_freed_memory();
@@ -374,11 +374,11 @@ std::shared_ptr<SharedClient> connect_client(const std::optional<std::string>& d
   options.client.ignores_sql_rules = ignores_sql_rules;
   options.client.trusts_sql_values = true;  // convert_rows normalizes them.
   options.is_interrupted = check_signals;
-  return std::make_shared<SharedClient>(
+  return std::make_shared<PythonClient>(
       get_or_raise(BlockingClient::create_client(std::move(options))));
 }
 
-NativeTable create_table(SharedClient& client, const std::string& name,
+NativeTable create_table(PythonClient& client, const std::string& name,
                          const nb::object& empty_table, const Names& primary_key,
                          uint32_t tablet_count, const std::optional<std::string>& version_column,
                          int64_t tombstone_retention_ms) {
@@ -413,11 +413,11 @@ void define_client(nb::module_& module) {
   module.def("format_values", &format_values);
   module.def("connect_client", &connect_client, nb::arg().none(), nb::arg(), nb::arg(), nb::arg(),
              nb::arg());
-  nb::class_<SharedClient>(module, "Client")
+  nb::class_<PythonClient>(module, "Client")
       .def("create_table", &create_table, nb::arg(), nb::arg(), nb::arg(), nb::arg(),
            nb::arg().none(), nb::arg())
       .def("open_table",
-           [](SharedClient& client, const std::string& name) {
+           [](PythonClient& client, const std::string& name) {
              return NativeTable{
                  client.shared_from_this(), call_client(client, [&](BlockingClient& blocking) {
                    return fetch_table_name(blocking, name).and_then([&](std::string resolved) {
@@ -426,7 +426,7 @@ void define_client(nb::module_& module) {
                  })};
            })
       .def("drop_table",
-           [](SharedClient& client, const std::string& name) {
+           [](PythonClient& client, const std::string& name) {
              call_client(client, [&](BlockingClient& blocking) {
                return fetch_table_name(blocking, name).and_then([&](std::string resolved) {
                  return blocking.drop_table(std::move(resolved));
@@ -434,7 +434,7 @@ void define_client(nb::module_& module) {
              });
            })
       .def("set_tablet_count",
-           [](SharedClient& client, const std::string& name, uint32_t tablet_count) {
+           [](PythonClient& client, const std::string& name, uint32_t tablet_count) {
              call_client(client, [&](BlockingClient& blocking) {
                return fetch_table_name(blocking, name).and_then([&](std::string resolved) {
                  return blocking.set_tablet_count(std::move(resolved), tablet_count);
@@ -442,7 +442,7 @@ void define_client(nb::module_& module) {
              });
            })
       .def("list_tables",
-           [](SharedClient& client) {
+           [](PythonClient& client) {
              Names names;
              for (TableSummary& table : call_client(
                       client, [](BlockingClient& blocking) { return blocking.list_tables(); })) {
@@ -451,19 +451,19 @@ void define_client(nb::module_& module) {
              return names;
            })
       .def("create_session",
-           [](SharedClient& client, uint64_t client_id) {
+           [](PythonClient& client, uint64_t client_id) {
              return call_client(client, [&](BlockingClient& blocking) -> Result<NativeSession> {
                return NativeSession{client.adopt_object(blocking.create_session({client_id}))};
              });
            })
       .def("create_transaction",
-           [](SharedClient& client) {
+           [](PythonClient& client) {
              return call_client(client, [&](BlockingClient& blocking) -> Result<NativeTransaction> {
                return NativeTransaction{client.shared_from_this(),
                                         client.adopt_object(blocking.create_transaction())};
              });
            })
-      .def("scan_part", [](SharedClient& client, const nb::bytes& part) {
+      .def("scan_part", [](PythonClient& client, const nb::bytes& part) {
         return open_scanner(client, get_or_raise(decode_scan_part({part.c_str(), part.size()})));
       });
 }

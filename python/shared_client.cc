@@ -161,7 +161,7 @@ Error describe_batch_error(BlockingClient& client, const TableHandle& table,
           fmt::format("no range partition of table {} covers row {}", table->name, *row)};
 }
 
-Result<std::unique_lock<std::recursive_timed_mutex>> SharedClient::lock_client() {
+Result<std::unique_lock<std::recursive_timed_mutex>> PythonClient::lock_client() {
   if (is_inherited())
     return make_error(ErrorCode::kInvalidArgument,
                       "the client was created before fork(); call nyala.connect in this process");
@@ -173,7 +173,7 @@ Result<std::unique_lock<std::recursive_timed_mutex>> SharedClient::lock_client()
   return lock;
 }
 
-Result<WriteResult> SharedClient::write_rows(WriteSession& session, const TableHandle& table,
+Result<WriteResult> PythonClient::write_rows(WriteSession& session, const TableHandle& table,
                                              const arrow::Table& rows,
                                              const ArrowWriteOptions& options,
                                              std::optional<uint64_t> sequence) {

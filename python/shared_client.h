@@ -13,9 +13,9 @@
 
 namespace nyala {
 
-class SharedClient : public std::enable_shared_from_this<SharedClient> {
+class PythonClient : public std::enable_shared_from_this<PythonClient> {
  public:
-  explicit SharedClient(std::unique_ptr<BlockingClient> client) : client_(std::move(client)) {}
+  explicit PythonClient(std::unique_ptr<BlockingClient> client) : client_(std::move(client)) {}
 
   /// Calls `function` with exclusive use of the client.
   template <class Function>

@@ -150,7 +150,7 @@ class ClusterMemberImpl final : public ClusterMember {
   void present_claim(const Address& live_address = {}) {
     claim_ = core_->make_claim();
     claim_.set_registration_epoch(fence_store_.get_registration_epoch());
-    registration_ = Registration::kNotSent;
+    registration_ = RegistrationState::kNotSent;
     std::vector<Address> addresses = core_->list_witness_addresses();
     if (!live_address.empty() && live_address != core_->get_options().get_advertised_address() &&
         !std::ranges::contains(addresses, live_address)) {
@@ -193,7 +193,7 @@ class ClusterMemberImpl final : public ClusterMember {
     if (poll_ && claim_.claim().wal_position() < response->witnessed_wal_position()) {
       return handle_stale_disk("a Raft peer has reported a later position to the masters");
     }
-    registration_ = Registration::kAccepted;
+    registration_ = RegistrationState::kAccepted;
     cluster_id_ = {response->cluster_id()};
     next_tablet_id_ = {response->next_tablet_id()};
     retired_ids_ = response->retired_ids();
@@ -222,7 +222,8 @@ class ClusterMemberImpl final : public ClusterMember {
     const bool is_rejection =
         error.code == ErrorCode::kInvalidArgument || error.code == ErrorCode::kPermissionDenied;
     if (is_rejection && poll_) return environment_.abort_process(error);
-    if (std::exchange(registration_, Registration::kTimedOut) != Registration::kTimedOut) {
+    if (std::exchange(registration_, RegistrationState::kTimedOut) !=
+        RegistrationState::kTimedOut) {
       spdlog::warn("cannot register with the masters: {}", error);
     }
     registration_timeout_ = 10 * kRegistrationTimeout;
@@ -252,7 +253,7 @@ class ClusterMemberImpl final : public ClusterMember {
       case StartAction::kWait:
         return;
       case StartAction::kRegister:
-        registration_ = Registration::kPending;
+        registration_ = RegistrationState::kPending;
         return send_registration();
       case StartAction::kStart:
         return start_service();
@@ -324,7 +325,7 @@ class ClusterMemberImpl final : public ClusterMember {
     drop_retired_replicas();
     command_executor_.emplace(*core_, service_, fence_store_, *heartbeater_);
     heartbeater_->watch_master_contact();
-    if (registration_ == Registration::kAccepted) start_heartbeats();
+    if (registration_ == RegistrationState::kAccepted) start_heartbeats();
     spdlog::info("serving: server_id={} cluster_id={}", format_hex_id(get_server_id().value),
                  format_hex_id(core_->get_cluster_id().value));
   }
@@ -339,7 +340,7 @@ class ClusterMemberImpl final : public ClusterMember {
   pb::CheckClaimRequest claim_;
   /// Present until the claim is accepted and the host starts.
   std::optional<WitnessPoll> poll_;
-  Registration registration_ = Registration::kPending;
+  RegistrationState registration_ = RegistrationState::kPending;
   Duration registration_timeout_ = kRegistrationTimeout;
   ClusterId cluster_id_;
   TabletId next_tablet_id_;

@@ -63,7 +63,7 @@ struct Workload {
   /// The first version of the table, which a restarted client uses without asking the master.
   TableHandle initial_table;
   /// Both are empty unless the seed runs distributed queries.
-  std::vector<QueryTable> query_tables;
+  std::vector<RandomQueryTable> query_tables;
   std::vector<TableHandle> query_handles;
   History history;
   Ledger ledger;

@@ -57,7 +57,7 @@ Result<void> ChangeApplier::visit_messages(std::span<const SourceTransaction> tr
   for (const SourceTransaction& transaction : transactions) {
     for (ByteReader reader(transaction.messages.bytes.get_view()); !reader.is_at_end();) {
       const std::string_view message = reader.read_string();
-      RETURN_IF_ERROR(get_message_kind(message) == MessageKind::kRelation
+      RETURN_IF_ERROR(get_message_kind(message) == PgoutputMessageKind::kRelation
                           ? update_layout(message)
                           : handle(message, ++number));
     }
@@ -145,7 +145,7 @@ Result<ChangeApplier::PendingTable*> ChangeApplier::decode_row(std::string_view 
   PendingTable* const pending = find_table(row_.table_oid);
   if (pending == nullptr) return nullptr;
   const TupleLayout& layout = pending->layout;
-  const bool is_deletion = get_message_kind(message) == MessageKind::kDelete;
+  const bool is_deletion = get_message_kind(message) == PgoutputMessageKind::kDelete;
   for (Tuple* tuple : {&row_.old_tuple, &row_.new_tuple}) {
     if (tuple == &row_.old_tuple ? tuple->empty() : is_deletion) continue;
     if (tuple->empty() || tuple->size() != layout.value_count) {
@@ -165,7 +165,7 @@ Result<ChangeApplier::PendingTable*> ChangeApplier::decode_row(std::string_view 
 }
 
 Result<void> ChangeApplier::inspect_message(std::string_view message, size_t number) {
-  if (get_message_kind(message) == MessageKind::kTruncate) {
+  if (get_message_kind(message) == PgoutputMessageKind::kTruncate) {
     ASSIGN_OR_RETURN(const std::vector<uint32_t> oids, decode_truncate_message(message));
     for (const uint32_t oid : oids) {
       if (PendingTable* pending = find_table(oid)) pending->truncation_number = number;
@@ -181,7 +181,7 @@ Result<void> ChangeApplier::inspect_message(std::string_view message, size_t num
 }
 
 Result<void> ChangeApplier::apply_message(std::string_view message, size_t number) {
-  const MessageKind kind = get_message_kind(message);
+  const PgoutputMessageKind kind = get_message_kind(message);
   if (!is_row_change(kind)) return {};
   ASSIGN_OR_RETURN(PendingTable* const pending, decode_row(message));
   if (pending == nullptr) return {};
@@ -191,23 +191,23 @@ Result<void> ChangeApplier::apply_message(std::string_view message, size_t numbe
   return changes_.get_size_bytes() < kMaxBufferBytes ? Result<void>() : stage_buffer();
 }
 
-Result<void> ChangeApplier::apply_row(MessageKind kind, PendingTable& pending) {
+Result<void> ChangeApplier::apply_row(PgoutputMessageKind kind, PendingTable& pending) {
   TargetTable& target = pending.table->target;
   MovedRows& moved_rows = pending.moved_rows;
   Tuple& tuple = row_.new_tuple;
-  if (kind == MessageKind::kInsert && has_unchanged_values(tuple)) {
+  if (kind == PgoutputMessageKind::kInsert && has_unchanged_values(tuple)) {
     return reject_change(target,
                          "an update has moved a row into the publication's row filter without its "
                          "unchanged TOAST values, which needs REPLICA IDENTITY FULL");
   }
   if (target.get_key_indexes().empty()) {
-    if (kind == MessageKind::kInsert)
+    if (kind == PgoutputMessageKind::kInsert)
       return target.add_row(changes_, OperationKind::kInsert, tuple);
     return reject_change(target,
                          "an update or delete needs a primary key that is not deferrable, or "
                          "REPLICA IDENTITY USING INDEX");
   }
-  if (kind == MessageKind::kDelete) {
+  if (kind == PgoutputMessageKind::kDelete) {
     if (moved_rows.has_tracked_keys())
       moved_rows.record_deletion(join_key_texts(target, row_.old_tuple));
     return target.add_row(changes_, OperationKind::kDelete, row_.old_tuple);

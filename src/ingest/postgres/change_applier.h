@@ -62,7 +62,7 @@ class ChangeApplier {
   /// The first pass, which finds the truncations and the moved rows.
   Result<void> inspect_message(std::string_view message, size_t number);
   Result<void> apply_message(std::string_view message, size_t number);
-  Result<void> apply_row(MessageKind kind, PendingTable& pending);
+  Result<void> apply_row(PgoutputMessageKind kind, PendingTable& pending);
   Result<void> stage_buffer();
 
   ChangeSink& sink_;

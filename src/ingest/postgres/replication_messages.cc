@@ -122,7 +122,7 @@ Result<RelationMessage> decode_relation_message(std::string_view message) {
 }
 
 Result<void> decode_row_message(std::string_view message, RowMessage& row) {
-  const MessageKind kind = get_message_kind(message);
+  const PgoutputMessageKind kind = get_message_kind(message);
   ByteReader reader(message.substr(1));
   row.table_oid = read_big_endian<uint32_t>(reader);
   row.old_tuple.clear();
@@ -130,9 +130,9 @@ Result<void> decode_row_message(std::string_view message, RowMessage& row) {
     reader.read_raw(1);
     read_tuple(reader, row.old_tuple);
   }
-  if (kind == (row.old_tuple.empty() ? MessageKind::kDelete : MessageKind::kInsert))
+  if (kind == (row.old_tuple.empty() ? PgoutputMessageKind::kDelete : PgoutputMessageKind::kInsert))
     reader.mark_failed();
-  if (kind == MessageKind::kDelete) {
+  if (kind == PgoutputMessageKind::kDelete) {
     row.new_tuple.clear();
   } else {
     if (reader.read_fixed<char>() != 'N') reader.mark_failed();
@@ -143,7 +143,8 @@ Result<void> decode_row_message(std::string_view message, RowMessage& row) {
 
 bool is_identity_update(std::string_view message) {
   constexpr size_t kTupleKindIndex = 1 + sizeof(uint32_t);
-  return message.size() > kTupleKindIndex && get_message_kind(message) == MessageKind::kUpdate &&
+  return message.size() > kTupleKindIndex &&
+         get_message_kind(message) == PgoutputMessageKind::kUpdate &&
          message[kTupleKindIndex] == 'K';
 }
 

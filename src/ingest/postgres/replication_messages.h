@@ -31,7 +31,7 @@ Result<StreamMessage> decode_stream_message(std::string_view message);
 std::string encode_status_update(Lsn received_lsn, Lsn flushed_lsn, bool requests_reply);
 
 /// The first byte of a pgoutput message. Messages of other kinds change no row.
-enum class MessageKind : char {
+enum class PgoutputMessageKind : char {
   kBegin = 'B',
   kCommit = 'C',
   kRelation = 'R',
@@ -42,11 +42,13 @@ enum class MessageKind : char {
 };
 
 /// Requires a message that is not empty.
-inline MessageKind get_message_kind(std::string_view message) { return MessageKind{message[0]}; }
+inline PgoutputMessageKind get_message_kind(std::string_view message) {
+  return PgoutputMessageKind{message[0]};
+}
 
-inline bool is_row_change(MessageKind kind) {
-  return kind == MessageKind::kInsert || kind == MessageKind::kUpdate ||
-         kind == MessageKind::kDelete;
+inline bool is_row_change(PgoutputMessageKind kind) {
+  return kind == PgoutputMessageKind::kInsert || kind == PgoutputMessageKind::kUpdate ||
+         kind == PgoutputMessageKind::kDelete;
 }
 
 struct BeginMessage {

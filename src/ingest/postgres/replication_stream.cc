@@ -91,8 +91,8 @@ Result<void> ReplicationStream::handle_message(const StreamMessage& message) {
     if (message.needs_reply) next_status_time_ = {};
     return is_in_transaction_ ? Result<void>() : advance_position(message.sent_lsn);
   }
-  const MessageKind kind = get_message_kind(message.payload);
-  if (kind == MessageKind::kBegin) {
+  const PgoutputMessageKind kind = get_message_kind(message.payload);
+  if (kind == PgoutputMessageKind::kBegin) {
     ASSIGN_OR_RETURN(const BeginMessage begin, decode_begin_message(message.payload));
     if (options_.end_lsn && begin.commit_lsn >= *options_.end_lsn)
       return advance_position(begin.commit_lsn);
@@ -100,7 +100,7 @@ Result<void> ReplicationStream::handle_message(const StreamMessage& message) {
     is_in_transaction_ = true;
     return {};
   }
-  if (kind == MessageKind::kCommit) {
+  if (kind == PgoutputMessageKind::kCommit) {
     ASSIGN_OR_RETURN(spooled_commit_, decode_commit_message(message.payload));
     is_in_transaction_ = false;
     return advance_position(spooled_commit_->end_lsn);

@@ -16,7 +16,7 @@ Result<bool> SnapshotLocator::changes_copied_table(const SourceTransaction& tran
     if (is_row_change(get_message_kind(message))) {
       RETURN_IF_ERROR(decode_row_message(message, row));
       if (table_oids_.contains(row.table_oid)) return true;
-    } else if (get_message_kind(message) == MessageKind::kTruncate) {
+    } else if (get_message_kind(message) == PgoutputMessageKind::kTruncate) {
       ASSIGN_OR_RETURN(const std::vector<uint32_t> oids, decode_truncate_message(message));
       if (std::ranges::find_first_of(oids, table_oids_) != oids.end()) return true;
     }

@@ -19,7 +19,7 @@ Result<void> stage_deletion_of_all_rows(ChangeSink& sink, const TableHandle& tab
 
 bool has_truncation(const SourceTransaction& transaction) {
   for (ByteReader reader(transaction.messages.bytes.get_view()); !reader.is_at_end();) {
-    if (get_message_kind(reader.read_string()) == MessageKind::kTruncate) return true;
+    if (get_message_kind(reader.read_string()) == PgoutputMessageKind::kTruncate) return true;
   }
   return false;
 }

@@ -13,10 +13,10 @@
 
 namespace nyala {
 
-enum class Registration : uint8_t { kNotSent, kPending, kTimedOut, kAccepted };
+enum class RegistrationState : uint8_t { kNotSent, kPending, kTimedOut, kAccepted };
 
 struct StartEvidence {
-  Registration registration = Registration::kNotSent;
+  RegistrationState registration = RegistrationState::kNotSent;
   bool is_rejected_by_peer = false;
   /// Every peer has responded, or the grace period has ended.
   bool has_waited_for_peers = false;
@@ -33,10 +33,10 @@ enum class StartAction : uint8_t { kWait, kRegister, kStart, kReplaceIdentity };
 constexpr StartAction choose_start_action(const StartEvidence& evidence) {
   using enum StartAction;
   if (evidence.is_rejected_by_peer) return kReplaceIdentity;
-  if (!evidence.has_waited_for_peers || evidence.registration == Registration::kPending)
+  if (!evidence.has_waited_for_peers || evidence.registration == RegistrationState::kPending)
     return kWait;
-  if (evidence.registration == Registration::kNotSent) return kRegister;
-  if (evidence.registration == Registration::kAccepted) return kStart;
+  if (evidence.registration == RegistrationState::kNotSent) return kRegister;
+  if (evidence.registration == RegistrationState::kAccepted) return kStart;
   if (evidence.needs_masters || evidence.acceptance_count == 0) return kWait;
   // A rejection after the start ends the process. And an unresponsive peer of a copy may have a
   // copy too, and a majority with the original.

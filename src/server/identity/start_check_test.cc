@@ -8,7 +8,7 @@ namespace {
 using enum StartAction;
 
 /// One of two peers has accepted the claim.
-StartEvidence make_evidence(Registration registration) {
+StartEvidence make_evidence(RegistrationState registration) {
   return {.registration = registration,
           .has_waited_for_peers = true,
           .peer_count = 2,
@@ -16,14 +16,14 @@ StartEvidence make_evidence(Registration registration) {
 }
 
 TEST(StartCheck, the_peers_precede_the_masters) {
-  StartEvidence evidence = make_evidence(Registration::kNotSent);
+  StartEvidence evidence = make_evidence(RegistrationState::kNotSent);
   EXPECT_EQ(choose_start_action(evidence), kRegister);
   evidence.has_waited_for_peers = false;
   EXPECT_EQ(choose_start_action(evidence), kWait);
 }
 
 TEST(StartCheck, the_masters_suffice_unless_a_peer_rejects_the_claim) {
-  StartEvidence evidence = make_evidence(Registration::kAccepted);
+  StartEvidence evidence = make_evidence(RegistrationState::kAccepted);
   evidence.acceptance_count = 0;
   evidence.needs_masters = evidence.is_disk_suspect = true;
   EXPECT_EQ(choose_start_action(evidence), kStart);
@@ -32,15 +32,15 @@ TEST(StartCheck, the_masters_suffice_unless_a_peer_rejects_the_claim) {
 }
 
 TEST(StartCheck, one_peer_suffices_after_the_registration_has_timed_out) {
-  EXPECT_EQ(choose_start_action(make_evidence(Registration::kPending)), kWait);
-  StartEvidence evidence = make_evidence(Registration::kTimedOut);
+  EXPECT_EQ(choose_start_action(make_evidence(RegistrationState::kPending)), kWait);
+  StartEvidence evidence = make_evidence(RegistrationState::kTimedOut);
   EXPECT_EQ(choose_start_action(evidence), kStart);
   evidence.peer_count = evidence.acceptance_count = 0;
   EXPECT_EQ(choose_start_action(evidence), kWait);
 }
 
 TEST(StartCheck, a_suspect_disk_needs_every_peer_and_a_fenced_server_the_masters) {
-  StartEvidence evidence = make_evidence(Registration::kTimedOut);
+  StartEvidence evidence = make_evidence(RegistrationState::kTimedOut);
   evidence.is_disk_suspect = true;
   EXPECT_EQ(choose_start_action(evidence), kWait);
   evidence.acceptance_count = evidence.peer_count;

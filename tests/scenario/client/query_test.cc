@@ -27,10 +27,10 @@ TEST_P(RandomQueryTest, returns_the_rows_of_a_single_task) {
   unused_table.replication_factor = 1;
   start_cluster(unused_table);
   Random random(seed);
-  const std::vector<QueryTable> tables = make_query_tables(random);
+  const std::vector<RandomQueryTable> tables = make_query_tables(random);
   std::vector<TableHandle> handles;
   std::vector<SnapshotTarget> targets;
-  for (QueryTable table : tables) {
+  for (RandomQueryTable table : tables) {
     table.definition.replication_factor = cluster_options_.tserver_count == 1 ? 1 : 3;
     table_ = check_ok(run_operation<TableHandle>(
         [&](auto on_result) { client_->create_table(table.definition, on_result); }));

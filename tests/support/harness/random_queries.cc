@@ -68,7 +68,7 @@ Result<ColumnBatch> evaluate_node(QueryNode node, std::vector<ColumnBatch> input
 /// The first column of every node is an integer, and often a table's hashed column.
 class QueryGenerator {
  public:
-  QueryGenerator(std::span<const QueryTable> tables, Random& random)
+  QueryGenerator(std::span<const RandomQueryTable> tables, Random& random)
       : tables_(tables), random_(random) {}
 
   RandomQuery draw_query();
@@ -92,7 +92,7 @@ class QueryGenerator {
            std::ranges::to<std::vector>();
   }
 
-  const std::span<const QueryTable> tables_;
+  const std::span<const RandomQueryTable> tables_;
   Random& random_;
   QueryPlan plan_;
   /// By node.
@@ -280,16 +280,18 @@ RandomQuery QueryGenerator::draw_query() {
   return query;
 }
 
-QueryTable make_table(std::string name, uint32_t bucket_count, bool has_ranges, Random& random) {
-  QueryTable table{{.name = std::move(name),
-                    .schema = {.columns = {{{1}, "key", kInteger, false},
-                                           {{2}, "sequence", kInteger, false},
-                                           {{3}, "reference", kInteger},
-                                           {{4}, "label", kText}},
-                               .key_columns = {{1}, {2}}},
-                    .partition_schema = {bucket_count}},
-                   {{.assignments = {{{3}}, {{4}}}},
-                    {0, {Column(kInteger), Column(kInteger), Column(kInteger), Column(kText)}}}};
+RandomQueryTable make_table(std::string name, uint32_t bucket_count, bool has_ranges,
+                            Random& random) {
+  RandomQueryTable table{
+      {.name = std::move(name),
+       .schema = {.columns = {{{1}, "key", kInteger, false},
+                              {{2}, "sequence", kInteger, false},
+                              {{3}, "reference", kInteger},
+                              {{4}, "label", kText}},
+                  .key_columns = {{1}, {2}}},
+       .partition_schema = {bucket_count}},
+      {{.assignments = {{{3}}, {{4}}}},
+       {0, {Column(kInteger), Column(kInteger), Column(kInteger), Column(kText)}}}};
   if (has_ranges) {
     table.definition.partition_schema.range_key_index = 1;
     table.definition.ranges.resize(2);
@@ -313,8 +315,8 @@ QueryTable make_table(std::string name, uint32_t bucket_count, bool has_ranges, 
 
 }  // namespace
 
-std::vector<QueryTable> make_query_tables(Random& random) {
-  std::vector<QueryTable> tables;
+std::vector<RandomQueryTable> make_query_tables(Random& random) {
+  std::vector<RandomQueryTable> tables;
   tables.push_back(make_table("query_parent", 3, false, random));
   tables.push_back(make_table("query_child", 3, false, random));
   tables.push_back(make_table("query_other", 1 + random.draw_below(4), false, random));
@@ -322,7 +324,7 @@ std::vector<QueryTable> make_query_tables(Random& random) {
   return tables;
 }
 
-RandomQuery draw_query(std::span<const QueryTable> tables, Random& random) {
+RandomQuery draw_query(std::span<const RandomQueryTable> tables, Random& random) {
   return QueryGenerator(tables, random).draw_query();
 }
 

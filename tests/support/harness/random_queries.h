@@ -10,14 +10,14 @@
 
 namespace nyala {
 
-struct QueryTable {
+struct RandomQueryTable {
   CreateTable definition;
   /// Upserts of all its rows.
   WriteBatch rows;
 };
 
 /// Two tables are hashed alike, one has another bucket count, and one has ranges too.
-std::vector<QueryTable> make_query_tables(Random& random);
+std::vector<RandomQueryTable> make_query_tables(Random& random);
 
 struct RandomQuery {
   QueryPlan plan;
@@ -29,7 +29,7 @@ struct RandomQuery {
 
 /// The result is deterministic: there are no floating-point values, and each limit has a total
 /// order. Estimates are often far off.
-RandomQuery draw_query(std::span<const QueryTable> tables, Random& random);
+RandomQuery draw_query(std::span<const RandomQueryTable> tables, Random& random);
 
 /// Returns a description of the first difference as a kInternal error.
 Result<void> check_query_result(const RandomQuery& query, const QueryResult& result);

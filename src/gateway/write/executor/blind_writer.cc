@@ -18,7 +18,7 @@ extern "C" {
 namespace nyala {
 namespace {
 
-OperationKind get_operation_kind(WriteCommand command) {
+OperationKind get_operation_kind(SqlWriteCommand command) {
   constexpr std::array kKinds = {OperationKind::kInsert, OperationKind::kInsert,
                                  OperationKind::kUpsert, OperationKind::kUpdate,
                                  OperationKind::kDelete};
@@ -76,7 +76,7 @@ BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState*
   });
   spec.locks_skipped_row = spec.kind == OperationKind::kUpsert && has_version_guard_;
   values_.resize(writes.get_schema().key_columns.size() + sources_.size());
-  ChunkOptions options{.is_plain_insert = plan.command == WriteCommand::kInsert};
+  ChunkOptions options{.is_plain_insert = plan.command == SqlWriteCommand::kInsert};
   if (writes.get_schema().version_column) {
     has_version_guard_ = true;
     if (options.is_plain_insert) {
@@ -91,7 +91,7 @@ BlindWriter::BlindWriter(const WritePlan& plan, StatementWrites& writes, EState*
 void BlindWriter::add_inserted_columns(const WritePlan& plan, WriteSpec& spec) {
   const Schema& schema = writes_.get_schema();
   const TableHandle& table = writes_.get_table();
-  const bool replaces_rows = schema.version_column && plan.command == WriteCommand::kInsert;
+  const bool replaces_rows = schema.version_column && plan.command == SqlWriteCommand::kInsert;
   for (const ColumnSchema& column : schema.columns) {
     if (schema.is_key_column(column.id)) continue;
     // A column without a value is NULL, and need not be sent if that is also the table's default.

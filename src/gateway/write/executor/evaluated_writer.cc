@@ -38,14 +38,14 @@ std::vector<ColumnId> list_column_ids(const Bitmapset* attributes) {
 }
 
 /// Raises an error if `command` must not find a row that the statement has written.
-void reject_second_write(WriteCommand command) {
-  if (command == WriteCommand::kUpsert) {
+void reject_second_write(SqlWriteCommand command) {
+  if (command == SqlWriteCommand::kUpsert) {
     ereport(ERROR, errcode(ERRCODE_CARDINALITY_VIOLATION),
             errmsg("ON CONFLICT DO UPDATE command cannot affect row a second time"),
             errhint("Ensure that no rows proposed for insertion within the same command have "
                     "duplicate constrained values."));
   }
-  if (command == WriteCommand::kMerge) {
+  if (command == SqlWriteCommand::kMerge) {
     ereport(ERROR, errcode(ERRCODE_CARDINALITY_VIOLATION),
             errmsg("MERGE command cannot affect row a second time"),
             errhint("Ensure that not more than one source row matches any one target row."));
@@ -77,7 +77,7 @@ EvaluatedWriter::EvaluatedWriter(const WritePlan& plan, StatementWrites& writes,
   };
   if (std::ranges::any_of(clauses_, is_key_update))
     moved_columns_.assign_range(schema_.columns | std::views::transform(&ColumnSchema::id));
-  if (!moved_columns_.empty() || plan.command == WriteCommand::kMerge)
+  if (!moved_columns_.empty() || plan.command == SqlWriteCommand::kMerge)
     deferred_inserts_.emplace(writes, executor);
 }
 
@@ -93,7 +93,7 @@ void EvaluatedWriter::initialize_expressions() {
 
   Bitmapset* attributes = get_assigned_attributes(plan_.assumed_values);
   const Bitmapset* condition_attributes =
-      plan_.command == WriteCommand::kMerge
+      plan_.command == SqlWriteCommand::kMerge
           ? bms_copy(attributes)
           : find_used_attributes(reinterpret_cast<Node*>(plan_.conditions), kTargetVarno, relation);
   for (ClauseState& clause : clauses_) {
@@ -103,7 +103,7 @@ void EvaluatedWriter::initialize_expressions() {
     }
     clause.constraints =
         RowConstraints::create_for_update(plan_, relation, executor_, clause.assignments);
-    if (clause.command != WriteCommand::kInsert)
+    if (clause.command != SqlWriteCommand::kInsert)
       attributes = bms_join(attributes, find_read_attributes(clause));
   }
   condition_columns_ = list_column_ids(condition_attributes);
@@ -128,7 +128,7 @@ Bitmapset* EvaluatedWriter::find_read_attributes(const WriteClause& clause) cons
 }
 
 bool EvaluatedWriter::can_change_key(const WriteClause& clause) const {
-  if (clause.command == WriteCommand::kInsert) return false;
+  if (clause.command == SqlWriteCommand::kInsert) return false;
   foreach_node(TargetEntry, entry, clause.assignments) {
     if (schema_.is_key_column(get_column_id(entry->resno)) &&
         get_column_attribute(reinterpret_cast<Node*>(entry->expr), kTargetVarno) != entry->resno) {
@@ -139,7 +139,7 @@ bool EvaluatedWriter::can_change_key(const WriteClause& clause) const {
 }
 
 bool EvaluatedWriter::is_deletion(const QueuedRow& queued) const {
-  return clauses_[queued.clause_index].command == WriteCommand::kDelete;
+  return clauses_[queued.clause_index].command == SqlWriteCommand::kDelete;
 }
 
 void EvaluatedWriter::add_row(TupleTableSlot* slot) {
@@ -224,9 +224,10 @@ EvaluatedWriter::RowAction EvaluatedWriter::evaluate_row(const QueuedRow& queued
     return RowAction::kIgnore;
   }
   // A row that is absent after the scan found it may have another key now, or need another clause.
-  if (!pending.row && (plan_.command == WriteCommand::kMerge || writes_.requires_scanned_rows()))
+  if (!pending.row && (plan_.command == SqlWriteCommand::kMerge || writes_.requires_scanned_rows()))
     return RowAction::kConflict;
-  if (pending.row ? plan_.command == WriteCommand::kInsertOrSkip : !is_insertion(plan_.command)) {
+  if (pending.row ? plan_.command == SqlWriteCommand::kInsertOrSkip
+                  : !is_insertion(plan_.command)) {
     return RowAction::kSkip;
   }
   source_.load_row(ExecStoreMinimalTuple(queued.tuple, source_slot_, false));
@@ -358,7 +359,7 @@ void EvaluatedWriter::reject_nested_write(const QueuedRow& queued,
 void EvaluatedWriter::skip_row(const std::string& key, const PendingRow& pending) {
   if (pending.is_determined) return;
   checks_->skipped.check_values(key, pending.row);
-  if (plan_.command == WriteCommand::kUpsert) locked_rows_.append_row(source_.get_key_values());
+  if (plan_.command == SqlWriteCommand::kUpsert) locked_rows_.append_row(source_.get_key_values());
 }
 
 void EvaluatedWriter::check_written_row(const QueuedRow& queued, const PendingRow& pending,
@@ -469,7 +470,7 @@ std::vector<std::string> EvaluatedWriter::list_queued_keys() const {
 RowRequest EvaluatedWriter::make_row_request(std::vector<std::string> keys) const {
   const bool may_delete =
       !moved_columns_.empty() || std::ranges::any_of(clauses_, [](const auto& clause) {
-        return clause.command == WriteCommand::kDelete;
+        return clause.command == SqlWriteCommand::kDelete;
       });
   return {.keys = std::move(keys),
           .columns = moved_columns_.empty() ? read_columns_ : moved_columns_,
@@ -483,7 +484,7 @@ void EvaluatedWriter::flush_rows() {
   if (queue_.empty()) return;
   checks_.emplace(writes_.create_checks(read_columns_), writes_.create_checks(moved_columns_),
                   writes_.create_checks(condition_columns_), get_transaction_snapshot());
-  if (plan_.command == WriteCommand::kUpsert) checks_->skipped.enable_row_locks();
+  if (plan_.command == SqlWriteCommand::kUpsert) checks_->skipped.enable_row_locks();
   checks_->operation_count = get_transaction().get_writes().get_operation_count();
   auto pending_rows = read_rows_for_write(
       writes_.get_relation(), make_row_request(list_queued_keys()), checks_->read_timestamp);

@@ -75,7 +75,7 @@ bool SourceRow::load_row(TupleTableSlot* slot) {
     }
     return true;
   }
-  if (plan_.command == WriteCommand::kMerge) {
+  if (plan_.command == SqlWriteCommand::kMerge) {
     if (slot->tts_isnull[key_columns_.size()]) return false;
     clause_index_ = DatumGetInt32(slot->tts_values[key_columns_.size()]);
     has_key_ = !slot->tts_isnull[0];

@@ -16,7 +16,7 @@ namespace {
 
 /// False for a blind plan that only inserts rows and increments values.
 bool replaces_values(const WritePlan& plan) {
-  return plan.command == WriteCommand::kDelete || plan.program != NIL ||
+  return plan.command == SqlWriteCommand::kDelete || plan.program != NIL ||
          std::ranges::contains(list_blind_values(plan), UpdateAction::kSet, &BlindValue::action);
 }
 
@@ -40,7 +40,7 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   if (!is_immediate && get_transaction().get_single_write() != nullptr) {
     throw make_nested_write_error();
   }
-  if (plan.command == WriteCommand::kMerge && has_requested_timestamp()) {
+  if (plan.command == SqlWriteCommand::kMerge && has_requested_timestamp()) {
     throw_unsupported("MERGE cannot match the rows of a historical snapshot",
                       "Reset nyala.snapshot_timestamp, or use INSERT ... ON CONFLICT.");
   }
@@ -52,7 +52,7 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
     }
   }
   // REPEATABLE READ must detect every change since its snapshot.
-  const bool accepts_existing_rows = plan.command != WriteCommand::kInsert;
+  const bool accepts_existing_rows = plan.command != SqlWriteCommand::kInsert;
   if (plan.is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
     // See register_key.
@@ -129,14 +129,14 @@ void WriteExecutor::set_returning_output(PlanState* node, Tuplestorestate* outpu
   pg_call([&] {
     returning_.initialize_projection(plan_.returning, writes_.get_relation(), node, output);
     auto* clause = reinterpret_cast<Node*>(plan_.returning);
-    can_repeat_returning_ = plan_.command == WriteCommand::kInsert &&
+    can_repeat_returning_ = plan_.command == SqlWriteCommand::kInsert &&
                             is_safe_to_speculate(clause) && !contain_subplans(clause);
   });
 }
 
 // The commit or StatementWrites finds the repeated keys of a plain insert, in batches.
 bool WriteExecutor::register_key() {
-  if (plan_.command == WriteCommand::kInsert) return true;
+  if (plan_.command == SqlWriteCommand::kInsert) return true;
   const std::string& key = source_.encode_key();
   return source_keys_.insert_key(key, 0)++ == 0 &&
          !writes_.is_written_by_function(key, writes_.get_first_operation());
@@ -192,7 +192,7 @@ void WriteExecutor::add_row(TupleTableSlot* source_slot) {
   }
   if (blind_writer_ && !register_key()) {
     // A statement writes each row once. Whether it has written this one can take a read to tell.
-    if (plan_.command != WriteCommand::kUpsert && !blind_writer_->has_version_guard() &&
+    if (plan_.command != SqlWriteCommand::kUpsert && !blind_writer_->has_version_guard() &&
         !writes_.has_nested_operations())
       return;
   } else if (blind_writer_ && evaluate_blind_row()) {

@@ -105,7 +105,7 @@ bool uses_old_row(Node* node, void*) {
 bool is_returning_known(const WritePlan& plan, Relation relation, List* key_attributes) {
   if (plan.returning == NIL) return true;
   auto* returning = reinterpret_cast<Node*>(plan.returning);
-  if (plan.command != WriteCommand::kUpsert || plan.conditions != NIL ||
+  if (plan.command != SqlWriteCommand::kUpsert || plan.conditions != NIL ||
       uses_old_row(returning, nullptr) || has_version_column(relation))
     return false;
   Bitmapset* unknown_attributes = find_used_attributes(returning, kTargetVarno, relation);
@@ -133,10 +133,10 @@ bool has_computed_value(List* assignments) {
 }
 
 void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) {
-  if (plan.command == WriteCommand::kMerge || plan.condition_views != NIL) return;
-  if (plan.command == WriteCommand::kInsert || plan.command == WriteCommand::kInsertOrSkip) {
+  if (plan.command == SqlWriteCommand::kMerge || plan.condition_views != NIL) return;
+  if (plan.command == SqlWriteCommand::kInsert || plan.command == SqlWriteCommand::kInsertOrSkip) {
     // RETURNING must not be evaluated for a skipped row.
-    plan.is_blind = plan.command == WriteCommand::kInsert || plan.returning == NIL;
+    plan.is_blind = plan.command == SqlWriteCommand::kInsert || plan.returning == NIL;
     return;
   }
   if (!is_returning_known(plan, relation, key_attributes) || plan.assumed_values != NIL ||

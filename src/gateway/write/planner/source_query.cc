@@ -380,8 +380,8 @@ class StatementSplitter {
       clause = castNode(OnConflictExpr, convert_volatile_tests(reinterpret_cast<Node*>(clause)));
     check_conflict_target(clause);
     if (!has_primary_key()) return;
-    plan_.command =
-        clause->action == ONCONFLICT_NOTHING ? WriteCommand::kInsertOrSkip : WriteCommand::kUpsert;
+    plan_.command = clause->action == ONCONFLICT_NOTHING ? SqlWriteCommand::kInsertOrSkip
+                                                         : SqlWriteCommand::kUpsert;
     if (find_subquery_attributes(clause->onConflictSet) != nullptr ||
         find_subquery_attributes(clause->onConflictWhere) != nullptr) {
       raise_unsupported_subquery("ON CONFLICT");
@@ -498,7 +498,7 @@ class StatementSplitter {
 
   void split_update_or_delete() {
     plan_.command =
-        query_->commandType == CMD_UPDATE ? WriteCommand::kUpdate : WriteCommand::kDelete;
+        query_->commandType == CMD_UPDATE ? SqlWriteCommand::kUpdate : SqlWriteCommand::kDelete;
     plan_.source_attributes = key_attributes_;
     List* conjuncts = move_bounds_to_front(flatten_boolean(query_->jointree->quals, AND_EXPR),
                                            RelationGetRelid(relation_), target_index_);
@@ -528,7 +528,7 @@ class StatementSplitter {
 
   /// The source query chooses each row's clause, which holds while the values that it used do.
   void split_merge() {
-    plan_.command = WriteCommand::kMerge;
+    plan_.command = SqlWriteCommand::kMerge;
     plan_.source_attributes = key_attributes_;
     const List* actions = query_->mergeActionList;
     merge_.emplace(query_, make_target_variable(linitial_int(key_attributes_)));
@@ -544,9 +544,9 @@ class StatementSplitter {
       foreach_node(TargetEntry, entry, translate_list(action->targetList)) {
         if (!entry->resjunk) clause.assignments = lappend(clause.assignments, entry);
       }
-      if (action->commandType == CMD_DELETE) clause.command = WriteCommand::kDelete;
+      if (action->commandType == CMD_DELETE) clause.command = SqlWriteCommand::kDelete;
       if (action->commandType == CMD_INSERT)
-        clause = {WriteCommand::kInsert, assign_all_columns(clause.assignments)};
+        clause = {SqlWriteCommand::kInsert, assign_all_columns(clause.assignments)};
       append_merge_clause(plan_, clause);
     }
     clause_index_ = kAnyClause;

@@ -76,7 +76,7 @@ WritePlan decode_write_plan(const List* encoded) {
   const auto get_list = [&](int index) { return list_nth_node(List, encoded, index); };
   const auto get_integer = [&](int index) { return list_nth_int(get_list(0), index); };
   return {.relation_id = static_cast<Oid>(get_integer(0)),
-          .command = static_cast<WriteCommand>(get_integer(1)),
+          .command = static_cast<SqlWriteCommand>(get_integer(1)),
           .source_attributes = get_list(1),
           .assignments = get_list(2),
           .conditions = get_list(3),
@@ -121,14 +121,14 @@ void append_merge_clause(WritePlan& plan, const WriteClause& clause) {
 }
 
 std::vector<WriteClause> list_clauses(const WritePlan& plan) {
-  if (plan.command != WriteCommand::kMerge) return {{plan.command, plan.assignments}};
+  if (plan.command != SqlWriteCommand::kMerge) return {{plan.command, plan.assignments}};
   std::vector<WriteClause> clauses;
   foreach_ptr(List, fields, plan.merge_clauses) {
     List* assignments = pg_call([&] {
       return list_truncate(list_copy_tail(plan.assignments, lsecond_int(fields)),
                            lthird_int(fields));
     });
-    clauses.push_back({static_cast<WriteCommand>(linitial_int(fields)), assignments});
+    clauses.push_back({static_cast<SqlWriteCommand>(linitial_int(fields)), assignments});
   }
   return clauses;
 }

@@ -18,7 +18,7 @@ namespace nyala {
 
 inline constexpr int kTargetVarno = 1;
 
-enum class WriteCommand {
+enum class SqlWriteCommand {
   kInsert,
   kInsertOrSkip,  ///< ON CONFLICT DO NOTHING.
   kUpsert,        ///< ON CONFLICT DO UPDATE.
@@ -27,11 +27,11 @@ enum class WriteCommand {
   kMerge,
 };
 
-constexpr bool is_insertion(WriteCommand command) { return command <= WriteCommand::kUpsert; }
+constexpr bool is_insertion(SqlWriteCommand command) { return command <= SqlWriteCommand::kUpsert; }
 
 /// What a statement does to a row. MERGE has one for each WHEN clause other than DO NOTHING.
 struct WriteClause {
-  WriteCommand command = WriteCommand::kUpdate;
+  SqlWriteCommand command = SqlWriteCommand::kUpdate;
   /// A part of WritePlan::assignments. In MERGE, kInsert assigns every column.
   List* assignments = NIL;
 };
@@ -49,7 +49,7 @@ struct BlindValue {
 /// Trivially destructible. The lists hold nodes, so that a cached plan can be copied.
 struct WritePlan {
   Oid relation_id = InvalidOid;
-  WriteCommand command = WriteCommand::kInsert;
+  SqlWriteCommand command = SqlWriteCommand::kInsert;
   /// Integers: the attribute that each leading column of a source row is a value of. For UPDATE,
   /// DELETE and MERGE these are the key, in key order; a value may have a wider type than its
   /// column.

@@ -221,7 +221,7 @@ void classify_function_calls(WritePlan& plan, Query* source, const List* with_cl
 
 /// Turns a plain INSERT into the upsert that replaces the whole row.
 void convert_to_replacing_upsert(StatementPart& part) {
-  part.plan.command = WriteCommand::kUpsert;
+  part.plan.command = SqlWriteCommand::kUpsert;
   part.plan.allows_repeated_keys = true;
   for (int index = 0; index < RelationGetNumberOfAttributes(part.relation); ++index) {
     const FormData_pg_attribute& column = *TupleDescAttr(RelationGetDescr(part.relation), index);
@@ -244,7 +244,7 @@ void split_part(StatementPart& part, Query* statement) {
   part.plan = split_statement(query, statement, part.relation, part.key_attributes);
   part.plan.partition_checks = part.partition_checks;
   // Only a read shows which rows are outdated and must not be returned, or are hidden by a view.
-  if (part.plan.command == WriteCommand::kInsert &&
+  if (part.plan.command == SqlWriteCommand::kInsert &&
       (part.plan.returning != NIL || part.plan.condition_views != NIL) &&
       has_version_column(part.relation)) {
     convert_to_replacing_upsert(part);
@@ -270,14 +270,14 @@ Plan* finish_part(StatementPart& part, PlannedStmt* planned, Plan* source) {
                       "Use separate statements.");
   }
   // Only a read shows whether another part has written a row.
-  if (!part.shares_table || plan.command == WriteCommand::kInsert)
+  if (!part.shares_table || plan.command == SqlWriteCommand::kInsert)
     plan_blind_write(plan, part.relation, part.key_attributes);
   defer_returning_columns(plan, source, part.deferred_columns);
   foreach_node(CommonTableExpr, input, part.inputs) {
     plan.input_writes = lappend_int(plan.input_writes, find_with_subplan(planned, input->ctename));
   }
   plan.is_deferrable &=
-      plan.is_blind && (plan.returning == NIL || plan.command == WriteCommand::kInsert);
+      plan.is_blind && (plan.returning == NIL || plan.command == SqlWriteCommand::kInsert);
   table_close(part.relation, NoLock);
   return make_write_node(plan, source);
 }
