@@ -80,7 +80,8 @@ ScanPlan make_plan(const ShipmentStores& server, const workload::Query& query) {
     plan.aggregates = {{}, {kCountDistinct, get_column("truck_id")}};
   } else {
     std::vector<Value> regions;
-    for (const std::string_view region : query.regions) regions.emplace_back(std::string(region));
+    for (const uint8_t index : query.region_indexes)
+      regions.emplace_back(std::string(workload::kRegions[index]));
     conjuncts.push_back(make_predicate(kIn, {get_column("region")}, regions));
     plan.projections = {status};
     plan.aggregates = {{}, {kSum, get_column("weight_kg")}, {kMax, eta}};
@@ -211,7 +212,7 @@ class DashboardServer {
     if (parameters == Parameters::kRandomWindow) {
       query.first_recent_id = next_id - server_.random.draw_below(next_id / 3);
     } else if (parameters == Parameters::kPruningAll) {
-      query = {.first_recent_id = 2 * next_id, .regions = query.regions};
+      query = {.region_indexes = query.region_indexes, .first_recent_id = 2 * next_id};
     }
     ScanPlan plan = make_plan(server_, query);
     if (parameters == Parameters::kUnique) {

@@ -5,6 +5,8 @@
 
 #include "cli/cluster_layout.h"
 #include "cli/commands.h"
+#include "cli/delay_proxy.h"
+#include "cli/topology_options.h"
 #include "server/process/path_option.h"
 
 namespace nyala {
@@ -86,7 +88,6 @@ void add_start_options(CLI::App& command, ClusterArguments& arguments) {
   CLI::Option* const cluster_options[] = {
       command.add_option("--tservers", options.tablet_server_count, "Tablet servers (default: 3)"),
       command.add_option("--masters", options.master_count, "Masters (default: 3)"),
-      command.add_option("--gateways", options.gateway_count, "SQL gateways (default: 1)"),
       command
           .add_option("--base-port", options.base_port,
                       "Use consecutive ports from this one (default: any free ports)")
@@ -101,8 +102,25 @@ void add_start_options(CLI::App& command, ClusterArguments& arguments) {
   CLI::Option* node_option =
       command.add_option("--node", arguments.node_names, "Start only these existing nodes");
   for (CLI::Option* option : cluster_options) node_option->excludes(option);
+  for (CLI::Option* option : add_topology_options(command, options)) node_option->excludes(option);
   command.add_flag("--no-wait", arguments.skips_wait, "Do not wait until the nodes are ready")
       ->needs(node_option);
+}
+
+/// The process that `cluster start --round-trip-ms` starts. Its empty group hides it from the help.
+void add_proxy_command(CLI::App& cluster) {
+  struct ProxyArguments {
+    double round_trip_ms = 0;
+    std::vector<ProxyRoute> routes;
+  };
+  const auto arguments = std::make_shared<ProxyArguments>();
+  CLI::App& command = *cluster.add_subcommand("run-proxy")->group("");
+  command.add_option("--round-trip-ms", arguments->round_trip_ms)->required();
+  command.add_option("--route", arguments->routes)->delimiter(':')->required();
+  set_command_action(command, [arguments] {
+    return run_delay_proxy(arguments->routes,
+                           std::chrono::nanoseconds(std::llround(arguments->round_trip_ms * 1e6)));
+  });
 }
 
 }  // namespace
@@ -110,6 +128,7 @@ void add_start_options(CLI::App& command, ClusterArguments& arguments) {
 void add_cluster_command(CLI::App& app) {
   CLI::App& cluster = *app.add_subcommand("cluster", "Run a cluster on this machine");
   cluster.require_subcommand(1);
+  add_proxy_command(cluster);
   const auto arguments = std::make_shared<ClusterArguments>();
   const auto add_command = [&](const std::string& name, const std::string& description,
                                Result<void> (*action)(const ClusterArguments&)) -> CLI::App& {

@@ -47,6 +47,11 @@ fs::path make_absolute_path(const std::string& directory) {
   return fs::weakly_canonical(fs::absolute(directory, error), error);
 }
 
+fs::path get_own_program_path() {
+  std::error_code error;
+  return fs::read_symlink("/proc/self/exe", error).replace_filename("nyala");
+}
+
 /// Appends a flag unless `overrides` has it: the servers reject a repeated flag.
 void add_default_flag(std::vector<std::string>& arguments,
                       const std::vector<std::string>& overrides, const std::string& flag,
@@ -63,7 +68,9 @@ std::string_view format_as(NodeRole role) {
   return kNames[std::to_underlying(role)];
 }
 
-std::string NodeLayout::get_address() const { return fmt::format("127.0.0.1:{}", port); }
+std::string NodeLayout::get_address() const {
+  return fmt::format("127.0.0.1:{}", proxy_port != 0 ? proxy_port : port);
+}
 
 std::string NodeLayout::get_http_address() const {
   return http_port == 0 ? "" : fmt::format("127.0.0.1:{}", http_port);
@@ -95,6 +102,13 @@ Result<ClusterLayout> ClusterLayout::load_layout(const std::string& directory) {
     json.at("memory_limit_bytes").get_to(layout.memory_limit_bytes_);
     json.at("master_flags").get_to(layout.master_flags_);
     json.at("tserver_flags").get_to(layout.tablet_server_flags_);
+    layout.rack_count_ = json.value("rack_count", size_t{0});
+    layout.program_directory_ = json.value("program_directory", "");
+    if (json.contains("proxy")) {
+      layout.round_trip_ms_ = json["proxy"].at("round_trip_ms").get<double>();
+      for (NodeLayout& node : layout.nodes_)
+        node.proxy_port = json["proxy"].at("ports").value(node.name, uint16_t{0});
+    }
   } catch (const nlohmann::json::exception& exception) {
     return make_error(ErrorCode::kCorruption, "cannot parse {}: {}", path.string(),
                       exception.what());
@@ -140,7 +154,17 @@ Result<void> ClusterLayout::apply_options(const LocalClusterOptions& options) {
   }
   master_flags_ = options.master_flags.value_or(master_flags_);
   tablet_server_flags_ = options.tablet_server_flags.value_or(tablet_server_flags_);
+  rack_count_ = options.rack_count.value_or(rack_count_);
+  if (options.program_directory)
+    program_directory_ = make_absolute_path(*options.program_directory);
   const bool is_new = nodes_.empty();
+  if (options.round_trip_ms) {
+    if (!is_new && !round_trip_ms_) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the cluster was created without a network delay: omit --round-trip-ms");
+    }
+    round_trip_ms_ = options.round_trip_ms;
+  }
   for (const RoleLimits& limits : kRoleLimits) {
     const size_t old_count = list_nodes(limits.role).size();
     const size_t count =
@@ -168,10 +192,12 @@ Result<void> ClusterLayout::assign_ports() {
   // Gateways come first, so that the SQL port is the base port.
   for (const NodeRole role : {NodeRole::kGateway, NodeRole::kMaster, NodeRole::kTabletServer}) {
     for (NodeLayout& node : nodes_) {
-      next_port = std::max<size_t>({next_port, node.port + 1U, node.http_port + 1U});
+      next_port =
+          std::max<size_t>({next_port, node.port + 1U, node.http_port + 1U, node.proxy_port + 1U});
       if (node.role != role || node.port != 0) continue;
       unassigned.push_back(&node.port);
       if (role != NodeRole::kGateway) unassigned.push_back(&node.http_port);
+      if (role == NodeRole::kTabletServer && round_trip_ms_) unassigned.push_back(&node.proxy_port);
     }
   }
   if (unassigned.empty()) return {};
@@ -194,13 +220,20 @@ Result<void> ClusterLayout::assign_ports() {
 }
 
 Result<void> ClusterLayout::save_layout() const {
-  const nlohmann::ordered_json json = {{"format_version", kLayoutFormatVersion},
-                                       {"master_addresses", get_endpoint().master_addresses},
-                                       {"base_port", base_port_},
-                                       {"memory_limit_bytes", memory_limit_bytes_},
-                                       {"master_flags", master_flags_},
-                                       {"tserver_flags", tablet_server_flags_},
-                                       {"nodes", nlohmann::json(nodes_)}};
+  nlohmann::ordered_json json = {{"format_version", kLayoutFormatVersion},
+                                 {"master_addresses", get_endpoint().master_addresses},
+                                 {"base_port", base_port_},
+                                 {"memory_limit_bytes", memory_limit_bytes_},
+                                 {"master_flags", master_flags_},
+                                 {"tserver_flags", tablet_server_flags_},
+                                 {"rack_count", rack_count_},
+                                 {"program_directory", program_directory_},
+                                 {"nodes", nlohmann::json(nodes_)}};
+  if (round_trip_ms_) {
+    json["proxy"]["round_trip_ms"] = *round_trip_ms_;
+    for (const NodeLayout& node : list_nodes(NodeRole::kTabletServer))
+      json["proxy"]["ports"][node.name] = node.proxy_port;
+  }
   ASSIGN_OR_RETURN(const auto environment, create_real_environment({}));
   FileSystem& file_system = environment->get_file_system();
   RETURN_IF_ERROR(file_system.create_directories(directory_));  // Syncs the parent.
@@ -277,12 +310,13 @@ fs::path ClusterLayout::get_pid_path(const NodeLayout& node) const {
 }
 
 std::vector<std::string> ClusterLayout::make_command_line(const NodeLayout& node) const {
-  std::error_code error;
+  const fs::path program_directory = program_directory_.empty()
+                                         ? get_own_program_path().parent_path()
+                                         : fs::path(program_directory_);
   std::vector<std::string> arguments = {
-      fs::read_symlink("/proc/self/exe", error)
-          .replace_filename(fmt::format("nyala-{}", node.role)),
+      program_directory / fmt::format("nyala-{}", node.role),
       "--data-directory=" + (directory_ / node.name).string(),
-      "--listen=" + node.get_address(),
+      fmt::format("--listen=127.0.0.1:{}", node.port),
       "--http=" + node.get_http_address(),
       fmt::format("--masters={}", fmt::join(get_endpoint().master_addresses, ",")),
       "--credentials=" + (directory_ / "credentials" / "server").string()};
@@ -303,8 +337,26 @@ std::vector<std::string> ClusterLayout::make_command_line(const NodeLayout& node
                      memory_limit_bytes_ != 0
                          ? memory_limit_bytes_
                          : std::max(kMinServerMemoryBytes, memory_share_bytes));
+    if (rack_count_ != 0)
+      add_default_flag(arguments, flags, "--rack", fmt::format("rack-{}", get_rack_index(node)));
+    if (node.proxy_port != 0) add_default_flag(arguments, flags, "--advertise", node.get_address());
   }
   arguments.append_range(flags);
+  return arguments;
+}
+
+size_t ClusterLayout::get_rack_index(const NodeLayout& node) const {
+  if (rack_count_ == 0 || node.role != NodeRole::kTabletServer) return 0;
+  const std::vector<NodeLayout> servers = list_nodes(NodeRole::kTabletServer);
+  return (std::ranges::find(servers, node.name, &NodeLayout::name) - servers.begin()) % rack_count_;
+}
+
+std::vector<std::string> ClusterLayout::make_proxy_command_line() const {
+  if (!round_trip_ms_) return {};
+  std::vector<std::string> arguments = {get_own_program_path(), "cluster", "run-proxy",
+                                        fmt::format("--round-trip-ms={}", *round_trip_ms_)};
+  for (const NodeLayout& node : list_nodes(NodeRole::kTabletServer))
+    arguments.push_back(fmt::format("--route={}:{}", node.proxy_port, node.port));
   return arguments;
 }
 

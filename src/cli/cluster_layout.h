@@ -3,7 +3,7 @@
 //   cluster.json       the nodes, their ports and the settings
 //   credentials/       authority/, server/, admin/ and gateway_password
 //   logs/NAME.log      the output of each master and tablet server
-//   run/NAME.pid
+//   run/NAME.pid       also of `proxy`, which adds the network delay
 //   NAME/              the data directory of each node
 #pragma once
 
@@ -20,7 +20,10 @@ struct NodeLayout {
   uint16_t port = 0;
   /// 0 for a gateway.
   uint16_t http_port = 0;
+  /// The port of the delaying proxy that forwards to `port`, or 0.
+  uint16_t proxy_port = 0;
 
+  /// Returns the address at which others reach the node.
   std::string get_address() const;
   std::string get_http_address() const;
 };
@@ -50,6 +53,11 @@ class ClusterLayout {
   std::filesystem::path get_pid_path(const NodeLayout& node) const;
   std::vector<std::string> make_command_line(const NodeLayout& node) const;
   GatewayOptions make_gateway_options(const NodeLayout& node) const;
+  /// Empty for the programs beside this one.
+  const std::string& get_program_directory() const { return program_directory_; }
+  size_t get_rack_index(const NodeLayout& node) const;
+  /// Empty if the cluster has no network delay.
+  std::vector<std::string> make_proxy_command_line() const;
 
  private:
   Result<void> apply_options(const LocalClusterOptions& options);
@@ -64,6 +72,10 @@ class ClusterLayout {
   uint64_t memory_limit_bytes_ = 0;
   std::vector<std::string> master_flags_;
   std::vector<std::string> tablet_server_flags_;
+  /// 0 leaves the racks to the servers.
+  size_t rack_count_ = 0;
+  std::optional<double> round_trip_ms_;
+  std::string program_directory_;
 };
 
 /// Returns master, tserver or gateway.

@@ -1,9 +1,12 @@
 #include "cli/local_cluster.h"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <csignal>
 #include <future>
 
+#include "cli/child_process.h"
 #include "cli/cluster_layout.h"
 #include "cli/directory_lock.h"
 #include "cli/master_connection.h"
@@ -24,6 +27,9 @@ constexpr auto kHealthTimeout = 2s;
 /// A tablet may have lost its majority for good, so the wait for tablets ends without an error
 /// once their number has not fallen for this long.
 constexpr auto kElectionTimeout = 10s;
+
+/// Names the log and the PID file of the process that adds the network delay.
+const NodeLayout kProxy{.name = "proxy"};
 
 struct StartingServer {
   NodeLayout node;
@@ -58,6 +64,11 @@ Result<void> ensure_server_runs(const ClusterLayout& layout, StartingServer& ser
 
 Result<std::vector<StartingServer>> spawn_servers(const ClusterLayout& layout,
                                                   const std::vector<NodeLayout>& nodes) {
+  if (const std::vector<std::string> command_line = layout.make_proxy_command_line();
+      !command_line.empty() && !ServerProcess::find_process(layout.get_pid_path(kProxy))) {
+    RETURN_IF_ERROR(ServerProcess::spawn_process(command_line, layout.get_log_path(kProxy),
+                                                 layout.get_pid_path(kProxy)));
+  }
   std::vector<StartingServer> servers;
   for (const NodeLayout& node : nodes) {
     if (node.role == NodeRole::kGateway) continue;
@@ -115,8 +126,26 @@ Result<void> wait_for_tablets(const ClusterLayout& layout,
   return {};
 }
 
+/// A gateway's configuration belongs to its release, so that release's own command starts it.
+Result<void> run_gateway_command(const fs::path& program_directory, const GatewayOptions& options) {
+  std::vector<std::string> arguments = {
+      program_directory / "nyala",
+      "gateway",
+      "start",
+      "--data-directory=" + options.directory.string(),
+      fmt::format("--port={}", options.port),
+      fmt::format("--masters={}", fmt::join(options.master_addresses, ",")),
+      "--credentials=" + options.credentials_directory.string(),
+      "--password-file=" + options.password_file.string()};
+  if (options.is_primary) arguments.emplace_back("--primary");
+  return run_child_process(std::move(arguments));
+}
+
 Result<void> start_gateway_node(const ClusterLayout& layout, const NodeLayout& node) {
-  const Result<pid_t> pid = start_gateway(layout.make_gateway_options(node));
+  const GatewayOptions options = layout.make_gateway_options(node);
+  if (!layout.get_program_directory().empty())
+    return run_gateway_command(layout.get_program_directory(), options);
+  const Result<pid_t> pid = start_gateway(options);
   if (!pid) return add_context(pid.error(), node.name);
   return {};
 }
@@ -156,6 +185,7 @@ void undo_start(const ClusterLayout& layout, const LocalClusterStatus& previous_
     if (node.role == NodeRole::kGateway) std::ignore = stop_gateway_node(layout, node);
     started_nodes.push_back(node);
   }
+  if (started_nodes.size() == layout.get_nodes().size()) started_nodes.push_back(kProxy);
   std::ignore = stop_servers(layout, started_nodes, /*is_forced=*/true);
 }
 
@@ -164,7 +194,8 @@ LocalClusterStatus describe_nodes(const ClusterLayout& layout) {
   for (const NodeLayout& node : layout.get_nodes()) {
     NodeStatus& node_status = status.nodes.emplace_back(
         node.name, node.role, std::nullopt, layout.get_directory() / node.name,
-        layout.get_log_path(node), node.get_address(), node.get_http_address());
+        layout.get_log_path(node), node.get_address(), node.get_http_address(),
+        layout.get_rack_index(node));
     if (node.role == NodeRole::kGateway) {
       node_status.pid = find_gateway_pid(node_status.data_directory);
     } else if (const auto process = ServerProcess::find_process(layout.get_pid_path(node))) {
@@ -220,6 +251,10 @@ Result<LocalClusterStatus> start_local_cluster(const LocalClusterOptions& option
       previous_layout->get_replication_factor() != layout.get_replication_factor()) {
     RETURN_IF_ERROR(stop_servers(layout, layout.list_nodes(NodeRole::kMaster), /*is_forced=*/true));
   }
+  if (previous_layout &&
+      previous_layout->make_proxy_command_line() != layout.make_proxy_command_line()) {
+    RETURN_IF_ERROR(stop_servers(layout, {kProxy}, /*is_forced=*/true));
+  }
   RETURN_IF_ERROR(start_nodes(layout, previous_status));
   return get_local_cluster_status(options.directory);
 }
@@ -253,6 +288,7 @@ Result<void> stop_local_cluster(const std::string& directory) {
   }
   // A graceful shutdown only hands leaderships over, and no server would remain to take them.
   RETURN_IF_ERROR(stop_servers(layout, layout.get_nodes(), /*is_forced=*/true));
+  RETURN_IF_ERROR(stop_servers(layout, {kProxy}, /*is_forced=*/true));
   return result;
 }
 

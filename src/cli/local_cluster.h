@@ -30,6 +30,13 @@ struct LocalClusterOptions {
   /// Appended to the command lines.
   std::optional<std::vector<std::string>> master_flags;
   std::optional<std::vector<std::string>> tablet_server_flags;
+  /// Tablet server N is in rack N modulo this count. By default all are in one.
+  std::optional<size_t> rack_count;
+  /// Added by a proxy to every connection to a tablet server. A cluster that was created without
+  /// it has no proxy, and cannot get one.
+  std::optional<double> round_trip_ms;
+  /// Holds the programs of the nodes. The default is the directory of this program.
+  std::optional<std::string> program_directory;
 };
 
 struct NodeStatus {
@@ -43,6 +50,8 @@ struct NodeStatus {
   std::string address;
   /// Serves /metrics and /health. Empty for a gateway.
   std::string http_address;
+  /// See LocalClusterOptions::rack_count.
+  size_t rack_index = 0;
 };
 
 struct LocalClusterStatus {

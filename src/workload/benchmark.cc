@@ -6,8 +6,11 @@
 #include <future>
 #include <ranges>
 
+#include "workload/initial_load.h"
 #include "workload/page_cache_evictor.h"
-#include "workload/verification.h"
+#include "workload/query_parts.h"
+#include "workload/run_checker.h"
+#include "workload/table_history.h"
 
 namespace nyala::workload {
 namespace {
@@ -52,8 +55,9 @@ class BenchmarkRun {
                const std::string& dsn)
       : options_(options),
         context_({options.seed, options.row_count, options.writes.updates_text}, endpoint, dsn),
-        resource_monitor_(options),
-        query_load_(context_, options) {}
+        resource_monitor_(options_),
+        query_load_(context_, options_),
+        coordinator_(context_, options_) {}
 
   Result<Json> run_phases() {
     report_ = {{"format_version", 1},
@@ -62,15 +66,16 @@ class BenchmarkRun {
                {"rows", options_.row_count},
                {"tablets", options_.tablet_count},
                {"duration_seconds", options_.duration_seconds}};
+    if (options_.queries.part_index != 0) {
+      ASSIGN_OR_RETURN(report_["query_count"], run_query_part(context_, options_));
+      return std::move(report_);
+    }
     if (has_phase(Phase::kCreate))
-      RETURN_IF_ERROR(create_tables(context_.dsn, options_.tablet_count, options_.query_mix));
+      RETURN_IF_ERROR(create_tables(context_.dsn, options_.tablet_count, options_.creates_indexes));
     if (has_phase(Phase::kLoad)) RETURN_IF_ERROR(load_table());
     if (has_phase(Phase::kRun)) {
       if (!options_.traffic_server_flags.empty()) RETURN_IF_ERROR(add_traffic_server_flags());
-      RETURN_IF_ERROR(measure_phases());
-      if (!options_.latency_path.empty())
-        RETURN_IF_ERROR(write_latencies(measurements_, options_.latency_path));
-      RETURN_IF_ERROR(verify_results());
+      RETURN_IF_ERROR(measure_and_verify());
     }
     return std::move(report_);
   }
@@ -86,20 +91,16 @@ class BenchmarkRun {
   }
 
   Result<void> load_table() {
-    const uint64_t first_id =
-        options_.row_count * options_.load_part_index / options_.load_part_count;
-    const uint64_t end_id =
-        options_.row_count * (options_.load_part_index + 1) / options_.load_part_count;
+    const LoadPart part{options_.row_count, options_.load_part_index, options_.load_part_count};
     const Clock::time_point start_time = Clock::now();
-    auto load = std::async(std::launch::async, [&] {
-      return load_rows(context_, first_id, end_id, options_.tablet_count);
-    });
+    auto load = std::async(std::launch::async,
+                           [&] { return load_rows(context_, part, options_.tablet_count); });
     while (load.wait_for(5s) == std::future_status::timeout) {
       fmt::println(stderr, "loaded {} of {} rows", context_.acknowledged_row_count.load(),
-                   end_id - first_id);
+                   part.row_count / part.count);
     }
     report_["load_rows_per_second"] =
-        std::llround((end_id - first_id) / get_seconds(Clock::now() - start_time));
+        std::llround(context_.acknowledged_row_count / get_seconds(Clock::now() - start_time));
     context_.acknowledged_row_count = 0;
     return load.get();
   }
@@ -113,21 +114,36 @@ class BenchmarkRun {
     return {};
   }
 
+  /// Saves the table's history whether or not the measurement succeeds.
+  Result<void> measure_and_verify() {
+    ASSIGN_OR_RETURN(TableHistory history, TableHistory::begin_run(context_, options_));
+    options_.writes.first_operation_index = history.get_operation_count();
+    if (const Result<void> result = measure_phases(); !result) {
+      if (!options_.state_directory.empty())
+        RETURN_IF_ERROR(history.end_run(context_.dataset, writer_records_));
+      return result;
+    }
+    fmt::println(stderr, "checking the answers");
+    ASSIGN_OR_RETURN(const auto table, history.end_run(context_.dataset, writer_records_));
+    return verify_results(*table);
+  }
+
   Result<void> measure_phases() {
     std::jthread evictor;
     if (options_.evicts_page_cache) {
-      const ConnectionOptions& existing = options_.existing_cluster;
-      ASSIGN_OR_RETURN(evictor, start_page_cache_eviction(existing.is_specified()
-                                                              ? existing.cluster_directory
-                                                              : options_.local_cluster.directory));
+      ASSIGN_OR_RETURN(evictor, start_page_cache_eviction(options_.get_cluster_directory()));
     }
+    RETURN_IF_ERROR(coordinator_.start_listening());
+    RETURN_IF_ERROR(query_load_.open_connections());
+    RETURN_IF_ERROR(coordinator_.wait_for_parts());
     RETURN_IF_ERROR(measure_quiet_queries());
-    return measure_traffic();
+    RETURN_IF_ERROR(measure_traffic());
+    if (options_.latency_path.empty()) return {};
+    return write_latencies(measurements_, options_.latency_path);
   }
 
   Result<void> measure_quiet_queries() {
     fmt::println(stderr, "running queries without writes");
-    if (options_.queries_per_second > 0) RETURN_IF_ERROR(query_load_.open_connections());
     const UsageSample first_sample = sample_usage();
     const TimeRange time_range = make_time_range(options_.quiet_seconds);
     quiet_queries_ = query_load_.run_queries(time_range);
@@ -140,7 +156,7 @@ class BenchmarkRun {
   void sample_until_end() {
     const TimeRange time_range = measurements_.time_range;
     for (Clock::time_point time = time_range.start; context_.sleep_until(time);
-         time = std::min(time + kSampleInterval, time_range.end)) {
+         time = std::min(time + measurements_.interval, time_range.end)) {
       measurements_.usage_samples.push_back(sample_usage());
       fmt::println(stderr, "{:.0f} of {:.0f} s: {} rows acknowledged",
                    get_seconds(time - time_range.start), options_.duration_seconds,
@@ -150,114 +166,103 @@ class BenchmarkRun {
   }
 
   Result<void> measure_traffic() {
+    if (const double seconds = options_.start_unix_seconds - convert_to_unix_seconds(Clock::now());
+        seconds > 0) {
+      context_.sleep_until(Clock::now() + make_duration(seconds) - kStartDelay);
+    }
     const TimeRange time_range = measurements_.time_range =
         make_time_range(options_.duration_seconds);
+    measurements_.interval = make_duration(options_.interval_seconds);
+    coordinator_.announce_start(time_range.start);
     const auto start_task = [](auto task) { return std::async(std::launch::async, task); };
     auto queries = start_task([&] { return query_load_.run_queries(time_range); });
     auto long_scans = start_task([&] { return query_load_.run_long_scans(time_range); });
+    auto neighbors = start_task([&] {
+      return run_neighbors(context_, options_,
+                           get_neighbor_time_range(options_.neighbors, time_range));
+    });
     auto sampler = start_task([&] { sample_until_end(); });
-    const bool has_fault = options_.fault.kind != FaultKind::kNone;
-    const TimeRange fault_range = get_fault_time_range(options_.fault, time_range);
-    auto fault = start_task([&]() -> Result<FaultRecord> {
-      if (!has_fault) return FaultRecord{};
-      auto result = inject_fault(context_, options_.fault.kind, options_.local_cluster.directory,
-                                 fault_range);
+    auto fault = start_task([&] {
+      auto result =
+          inject_faults(context_, options_.fault, options_.get_cluster_directory(), time_range);
       if (!result) context_.stop_run(result.error());
       return result;
     });
-    writer_records_ = run_writers(context_, options_.writes, options_.tablet_count, time_range);
+    if (options_.has_writes)
+      writer_records_ = run_writers(context_, options_.writes, options_.tablet_count, time_range);
     const double write_seconds =
         std::max(options_.duration_seconds, get_seconds(Clock::now() - time_range.start));
     measurements_.queries = queries.get();
     measurements_.long_scans = long_scans.get();
+    measurements_.neighbors = neighbors.get();
     sampler.get();
     fault.wait();
-    RETURN_IF_ERROR(context_.get_status());
+    ASSIGN_OR_RETURN(std::vector<QueryRecord> other_queries, coordinator_.collect_records());
+    measurements_.queries.append_range(other_queries | std::views::as_rvalue);
+    std::ranges::sort(measurements_.queries, {},
+                      [](const QueryRecord& record) { return record.sample.due_time; });
+    report_traffic(write_seconds, *fault.get());
+    return {};
+  }
 
+  void report_traffic(double write_seconds, const FaultRecord& fault_record) {
+    const TimeRange time_range = measurements_.time_range;
     uint64_t aborted_commit_count = 0;
     for (const WriterRecord& record : writer_records_) {
       measurements_.write_latencies.append_range(record.latencies);
       aborted_commit_count += record.aborted_commit_count;
     }
+    report_["start_unix_seconds"] = convert_to_unix_seconds(time_range.start);
     if (options_.writes.uses_sql) report_["aborted_commits"] = aborted_commit_count;
     report_["write_rows_per_second"] =
         std::llround(context_.acknowledged_row_count / write_seconds);
+    report_["completed_queries_per_second"] =
+        get_completion_rate(measurements_.queries, time_range);
     report_["acknowledgements"] = summarize_latencies(measurements_.write_latencies, time_range);
     report_["queries"] = summarize_queries(measurements_.queries, time_range);
+    report_["rejections"] = summarize_rejections(measurements_.queries, time_range);
     report_["tablet_servers"] =
         summarize_usage(measurements_.usage_samples.front(), measurements_.usage_samples.back());
-    if (has_fault) report_["fault"] = summarize_fault(measurements_, fault_range, *fault.get());
+    const bool has_fault = options_.fault.kind != FaultKind::kNone;
+    const TimeRange fault_range = get_fault_time_range(options_.fault, time_range);
+    if (has_fault) report_["fault"] = summarize_fault(measurements_, fault_range, fault_record);
     if (options_.long_scans.start_seconds) {
       report_["long_scans"] =
           summarize_long_scans(measurements_, has_fault ? fault_range.start : time_range.end);
     }
-    report_["timeline"] = make_timeline(measurements_);
-    return {};
-  }
-
-  /// The leases of paused scans expire, and SNAPSHOT_TOO_OLD is then the right answer.
-  bool has_expired(const QueryRecord& record) const {
-    return options_.fault.kind == FaultKind::kPauseScans &&
-           record.query.kind == QueryKind::kLongScan && record.error &&
-           record.error->code == ErrorCode::kSnapshotTooOld;
-  }
-
-  Result<void> verify_results() {
-    fmt::println(stderr, "checking the answers");
-    if (options_.fault.kind == FaultKind::kKillAll) RETURN_IF_ERROR(query_load_.open_connections());
-    std::vector<QueryRecord> final_queries =
-        query_load_.run_queries(make_time_range(kFinalQuerySeconds));
-    std::vector<const QueryRecord*> records;
-    uint64_t failed_query_count = 0;
-    uint64_t rejected_query_count = 0;
-    for (std::vector<QueryRecord>* list :
-         {&quiet_queries_, &measurements_.queries, &measurements_.long_scans, &final_queries}) {
-      for (QueryRecord& record : *list) {
-        // SQL writes have no outcome per row, and one commit timestamp per batch only if that is
-        // one transaction.
-        const bool is_between_commits = list != &quiet_queries_ && list != &final_queries &&
-                                        !options_.writes.has_one_commit_per_batch();
-        if (options_.writes.uses_sql &&
-            (is_between_commits || record.query.kind == QueryKind::kTrack))
-          record.answer.reset();
-        if (record.error && !has_expired(record) && failed_query_count++ == 0)
-          fmt::println(stderr, "{} failed: {}", record.query.kind, *record.error);
-        if (record.error && record.error->code == ErrorCode::kResourceExhausted)
-          ++rejected_query_count;
-        records.push_back(&record);
-      }
+    if (!options_.neighbors.kinds.empty()) {
+      report_["neighbors"] = summarize_neighbors(
+          measurements_, get_neighbor_time_range(options_.neighbors, time_range));
     }
-    ReferenceTable table(context_.dataset, writer_records_);
-    VerificationResult result;
-    verify_queries(table, std::move(records), result);
-    if (options_.compares_table)
-      RETURN_IF_ERROR(compare_table(context_, options_.writes, table, result));
-    const uint64_t wrong_write_count =
-        table.get_wrong_outcome_count() + table.get_reordered_event_count();
-    report_["checks"] = {{"checked_answers", result.checked_answer_count},
-                         {"wrong_answers", result.wrong_answer_count},
-                         {"stale_snapshots", result.stale_snapshot_count},
-                         {"wrong_write_outcomes", wrong_write_count},
-                         {"compared_rows", result.compared_row_count},
-                         {"wrong_rows", result.wrong_row_count},
-                         {"long_scans", measurements_.long_scans.size()},
-                         {"expired_long_scans", std::ranges::count_if(measurements_.long_scans,
-                                                                      [&](const QueryRecord& scan) {
-                                                                        return has_expired(scan);
-                                                                      })},
-                         {"failed_queries", failed_query_count},
-                         {"rejected_queries", rejected_query_count}};
-    report_["passed"] = result.wrong_answer_count + result.stale_snapshot_count +
-                                wrong_write_count + result.wrong_row_count ==
-                            0 &&
-                        (failed_query_count == 0 || options_.fault.kind == FaultKind::kKillAll);
+    report_["timeline"] = make_timeline(measurements_);
+  }
+
+  Result<void> verify_results(ReferenceTable& table) {
+    if (options_.fault.kind == FaultKind::kKillAll) RETURN_IF_ERROR(query_load_.open_connections());
+    std::vector<QueryRecord> final_queries;
+    // They read the final state, which is the only one that some SQL writers' records determine.
+    if (options_.checks_answers && (options_.compares_table || options_.writes.uses_sql))
+      final_queries = query_load_.run_queries(make_time_range(kFinalQuerySeconds));
+    RunChecker checker(options_);
+    checker.add_queries(quiet_queries_, /*is_during_writes=*/false);
+    checker.add_queries(measurements_.queries, /*is_during_writes=*/true);
+    checker.add_queries(measurements_.long_scans, /*is_during_writes=*/true);
+    checker.add_queries(final_queries, /*is_during_writes=*/false);
+    for (auto& [kind, record] : measurements_.neighbors) {
+      checker.add_queries(record.queries, /*is_during_writes=*/true);
+      for (const Error& error : record.errors)
+        checker.add_failure(kNeighborNames[std::to_underlying(kind)], error);
+    }
+    ASSIGN_OR_RETURN(const Json results, checker.run_checks(context_, table));
+    report_.update(results);
     return context_.get_status();
   }
 
-  const BenchmarkOptions& options_;
+  BenchmarkOptions options_;
   RunContext context_;
   ResourceMonitor resource_monitor_;
   QueryLoad query_load_;
+  QueryCoordinator coordinator_;
   std::vector<QueryRecord> quiet_queries_;
   std::vector<WriterRecord> writer_records_;
   Measurements measurements_;
@@ -266,12 +271,12 @@ class BenchmarkRun {
 
 }  // namespace
 
-Result<void> create_tables(const std::string& dsn, size_t tablet_count, QueryMix query_mix) {
+Result<void> create_tables(const std::string& dsn, size_t tablet_count, bool creates_indexes) {
   ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(dsn));
   for (const std::string& statement : get_setup_statements(tablet_count)) {
     RETURN_IF_ERROR(connection.execute_statement(statement));
   }
-  if (query_mix == QueryMix::kPortal) {
+  if (creates_indexes) {
     for (const char* column : {"customer_id", "tracking_code"})
       RETURN_IF_ERROR(
           connection.execute_statement(fmt::format("CREATE INDEX ON shipments ({})", column)));
@@ -294,15 +299,12 @@ Result<Json> run_benchmark(const BenchmarkOptions& requested_options) {
   const absl::Cleanup remove_cluster = [&] {
     if (options.keeps_cluster)
       return fmt::println(stderr, "the cluster is still running in {}", directory);
-    if (const auto cluster = get_local_cluster_status(directory)) {
-      // The data is about to be deleted, so a graceful shutdown would only cost time.
-      for (const NodeStatus& node : cluster->nodes | std::views::reverse) {
-        std::ignore = stop_local_node(directory, node.name, node.role != NodeRole::kGateway);
-      }
-    }
+    std::ignore = stop_local_cluster(directory);
     std::error_code ignored_error;
     std::filesystem::remove_all(directory, ignored_error);
   };
+  if (options.keeps_cluster && options.state_directory.empty())
+    options.state_directory = get_default_state_directory(directory);
   RETURN_IF_ERROR(check_free_space(options));
   fmt::println(stderr, "starting {} tablet servers in {}",
                *options.local_cluster.tablet_server_count, directory);

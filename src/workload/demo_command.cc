@@ -8,6 +8,7 @@
 #include "server/process/path_option.h"
 #include "workload/benchmark.h"
 #include "workload/commands.h"
+#include "workload/initial_load.h"
 
 namespace nyala {
 namespace {
@@ -53,8 +54,8 @@ Result<void> prepare_tables(RunContext& context, SqlConnection& connection) {
   std::fflush(stdout);
   RETURN_IF_ERROR(connection.execute_statement("SET client_min_messages = warning"));
   RETURN_IF_ERROR(connection.execute_statement("DROP TABLE IF EXISTS shipments, depots"));
-  RETURN_IF_ERROR(create_tables(context.dsn, kTabletCount, QueryMix::kDashboard));
-  RETURN_IF_ERROR(load_rows(context, 0, kRowCount, kTabletCount));
+  RETURN_IF_ERROR(create_tables(context.dsn, kTabletCount, /*creates_indexes=*/false));
+  RETURN_IF_ERROR(load_rows(context, {kRowCount}, kTabletCount));
   context.acknowledged_row_count = 0;
   return {};
 }

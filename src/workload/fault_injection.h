@@ -16,8 +16,9 @@ struct FaultRecord {
 /// Returns when the fault starts and ends.
 TimeRange get_fault_time_range(const FaultOptions& fault, TimeRange run_range);
 
-/// Applies `fault` to the local cluster in `directory` during `fault_range`, then restores it.
-Result<FaultRecord> inject_fault(RunContext& context, FaultKind fault, const std::string& directory,
-                                 TimeRange fault_range);
+/// Applies the fault and the stalls of `options` to the local cluster in `directory` during
+/// `run_range`, and then restores it.
+Result<FaultRecord> inject_faults(RunContext& context, const FaultOptions& options,
+                                  const std::string& directory, TimeRange run_range);
 
 }  // namespace nyala::workload

@@ -25,10 +25,11 @@ EventGenerator::EventGenerator(const Dataset& dataset, const WriteMixOptions& op
       writer_index_(writer_index),
       writer_count_(writer_count),
       distribution_(options.active_row_count),
-      random_(Random(dataset.get_seed() + writer_index).draw_uint64()) {}
+      random_(Random(dataset.get_seed() + writer_index + (options.first_operation_index << 20))
+                  .draw_uint64()) {}
 
-uint64_t EventGenerator::get_next_shipment_id(uint64_t operation_index) const {
-  return dataset_.get_initial_row_count() +
+uint64_t get_next_shipment_id(const Dataset& dataset, uint64_t operation_index) {
+  return dataset.get_initial_row_count() +
          (operation_index + kOperationsPerInsert - 1) / kOperationsPerInsert;
 }
 
@@ -82,7 +83,8 @@ std::vector<Event> EventGenerator::generate_batch(uint64_t batch_index) {
   std::vector<Event> events;
   events.reserve(options_.batch_row_count);
   for (uint64_t offset = 0; offset < options_.batch_row_count; ++offset) {
-    const uint64_t operation_index = batch_index * options_.batch_row_count + offset;
+    const uint64_t operation_index =
+        options_.first_operation_index + batch_index * options_.batch_row_count + offset;
     if (operation_index % kOperationsPerInsert != 0) {
       generate_update(operation_index, events);
       continue;
@@ -91,8 +93,8 @@ std::vector<Event> EventGenerator::generate_batch(uint64_t batch_index) {
     if (options_.has_disjoint_writers()) {
       // Renumbers the inserts of each round of batches so that every writer gets its own remainder.
       const uint64_t own_index = batch_index / writer_count_ * options_.batch_row_count + offset;
-      shipment_id =
-          dataset_.get_initial_row_count() + own_index / kOperationsPerInsert * writer_count_;
+      shipment_id = get_next_shipment_id(options_.first_operation_index) +
+                    own_index / kOperationsPerInsert * writer_count_;
     }
     events.push_back({.shipment_id = assign_to_writer(shipment_id), .kind = EventKind::kInsert});
   }

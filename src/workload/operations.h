@@ -15,9 +15,11 @@ enum class EventKind : uint8_t { kDelete, kInsert, kTelemetry, kBilling };
 
 /// One row operation and, once it is acknowledged, its result.
 struct Event {
+  static constexpr uint32_t kUnacknowledged = UINT32_MAX;
+
   uint32_t shipment_id = 0;
   /// The position of its batch among all acknowledgements.
-  uint32_t acknowledgement_index = 0;
+  uint32_t acknowledgement_index = kUnacknowledged;
   uint32_t version = 0;
   EventKind kind = EventKind::kInsert;
   bool is_late = false;
@@ -26,6 +28,12 @@ struct Event {
   Timestamp commit_timestamp;
 };
 static_assert(sizeof(Event) == 24);
+
+/// Event::version has 32 bits, and is twice the number of its operation.
+inline constexpr uint64_t kMaxOperationCount = (uint64_t{1} << 31) - 1;
+
+/// Returns one past the greatest shipment ID that the operations before `operation_index` insert.
+uint64_t get_next_shipment_id(const Dataset& dataset, uint64_t operation_index);
 
 /// Generates one writer's batches.
 class EventGenerator {
@@ -36,8 +44,9 @@ class EventGenerator {
   /// Returns the events of the batch at `batch_index` in the schedule of all writers, sorted by
   /// kind.
   std::vector<Event> generate_batch(uint64_t batch_index);
-  /// Returns one past the greatest shipment ID that the operations before `operation_index` insert.
-  uint64_t get_next_shipment_id(uint64_t operation_index) const;
+  uint64_t get_next_shipment_id(uint64_t operation_index) const {
+    return workload::get_next_shipment_id(dataset_, operation_index);
+  }
 
  private:
   uint64_t draw_active_row(uint64_t next_shipment_id);

@@ -1,6 +1,7 @@
 // The parameters of a benchmark run. docs/reference/benchmark.md describes each.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -35,11 +36,65 @@ struct WriteMixOptions {
   /// Several processes can share the schedule. Each writes the IDs whose remainder is its index.
   size_t part_index = 0;
   size_t part_count = 1;
+  /// The number of operations that earlier runs have sent to the table.
+  uint64_t first_operation_index = 0;
 
   bool has_one_commit_per_batch() const { return commits_atomically && !commits_each_statement; }
   /// SQL reports one commit timestamp per statement, which cannot order two connections' writes to
   /// a row, and a process has no record of another's writes.
   bool has_disjoint_writers() const { return uses_sql || part_count > 1; }
+};
+
+struct QueryMixOptions {
+  /// Of `mix`.
+  double queries_per_second = 100;
+  QueryMix mix = QueryMix::kDashboard;
+  /// By QueryMix, in addition to queries_per_second.
+  std::array<double, kQueryMixCount> additional_rates{};
+  size_t panel_count = 200;
+  /// Of this process.
+  size_t connection_count = 100;
+  bool reads_followers = false;
+  bool uses_scan_cache = true;
+  /// For a rate that the cluster cannot sustain: rejections are no failure, and the queries that
+  /// are still unsent at the end of the run are dropped.
+  bool drops_late_queries = false;
+  /// Several processes can share the schedule. Part 0 listens at `coordinator_address`.
+  size_t part_index = 0;
+  size_t part_count = 1;
+  std::string coordinator_address;
+  /// A client accepts only a listener with a server's credentials.
+  std::string coordinator_credentials;
+
+  double get_rate(QueryMix rate_mix) const {
+    return additional_rates[std::to_underlying(rate_mix)] +
+           (rate_mix == mix ? queries_per_second : 0);
+  }
+  double get_total_rate() const {
+    return std::ranges::fold_left(additional_rates, queries_per_second, std::plus());
+  }
+};
+
+enum class NeighborKind : uint8_t {
+  kDistinctCount,
+  kLargeJoin,
+  kLargeSort,
+  kDeepPage,
+  kStalledClient,
+  kLoad,
+  kUpdate,
+  kBackup
+};
+inline constexpr auto kNeighborNames = std::to_array<std::string_view>(
+    {"distinct", "join", "sort", "deep-page", "stalled-client", "load", "update", "backup"});
+
+struct NeighborOptions {
+  /// One element per session.
+  std::vector<NeighborKind> kinds;
+  /// The default is after a third of the run.
+  std::optional<double> start_seconds;
+  /// Of each load and update. The default is a third of the table, up to 10 million.
+  std::optional<uint64_t> row_count;
 };
 
 struct LongScanOptions {
@@ -55,7 +110,9 @@ enum class FaultKind : uint8_t {
   kNone,
   kKill,
   kPause,
+  kLose,
   kWipe,
+  kRestartEach,
   kKillEach,
   kKillAll,
   kPauseScans,
@@ -69,6 +126,15 @@ struct FaultOptions {
   /// By default the fault starts after a third of the run, and lasts a sixth of it or 15 s.
   std::optional<double> start_seconds;
   std::optional<double> duration_seconds;
+  /// Applies a fault of one server to every server of its rack.
+  bool affects_rack = false;
+  /// The share of the time for which each other tablet server is stopped, during the whole run.
+  double stall_fraction = 0;
+
+  bool has_one_target() const { return kind >= FaultKind::kKill && kind <= FaultKind::kWipe; }
+  bool restarts_all_servers() const {
+    return kind >= FaultKind::kRestartEach && kind <= FaultKind::kKillAll;
+  }
 };
 
 enum class Phase : uint8_t { kAll, kCreate, kLoad, kRun };
@@ -80,16 +146,17 @@ struct BenchmarkOptions {
   size_t tablet_count = 0;
   double duration_seconds = 300;
   double quiet_seconds = 10;
+  /// Of the report's timeline.
+  double interval_seconds = 10;
+  /// The traffic starts no earlier than this Unix time.
+  double start_unix_seconds = 0;
+  bool has_writes = true;
   WriteMixOptions writes;
-  double queries_per_second = 100;
-  QueryMix query_mix = QueryMix::kDashboard;
-  /// Dashboard queries in addition to queries_per_second of the portal.
-  double dashboard_queries_per_second = 0;
-  size_t connection_count = 100;
-  bool reads_followers = false;
-  bool uses_scan_cache = true;
+  QueryMixOptions queries;
+  bool creates_indexes = false;
   bool evicts_page_cache = false;
   LongScanOptions long_scans;
+  NeighborOptions neighbors;
   FaultOptions fault;
 
   /// Receives the latency of every request before the checks begin. May be empty.
@@ -98,6 +165,9 @@ struct BenchmarkOptions {
   Phase phase = Phase::kAll;
   size_t load_part_index = 0;
   size_t load_part_count = 1;
+  /// Holds the table's expected contents between runs. May be empty.
+  std::string state_directory;
+  bool checks_answers = true;
   bool compares_table = true;
   /// Per query kind and phase. Recomputing one answer reads every row that its query reads.
   size_t max_checked_answer_count = 20;
@@ -109,6 +179,12 @@ struct BenchmarkOptions {
   bool keeps_cluster = false;
   ConnectionOptions existing_cluster;
   std::string dsn;
+
+  /// Empty if the cluster is not local.
+  const std::string& get_cluster_directory() const {
+    return existing_cluster.is_specified() ? existing_cluster.cluster_directory
+                                           : local_cluster.directory;
+  }
 };
 
 }  // namespace nyala::workload

@@ -1,7 +1,11 @@
 #include "workload/queries.h"
 
-#include <algorithm>
+#include <absl/strings/str_replace.h>
 
+#include <algorithm>
+#include <ranges>
+
+#include "workload/panels.h"
 #include "workload/sql_connection.h"
 
 namespace nyala::workload {
@@ -9,11 +13,12 @@ namespace {
 
 /// Bounds the long scan on tables larger than the single-machine profiles.
 constexpr uint64_t kMaxLongScanRows = 5'000'000;
+constexpr uint64_t kMaxPageOffset = 1'000'000;
 
 struct QueryDefinition {
   std::string_view name;
   /// Relative frequencies, by QueryMix.
-  std::array<uint64_t, 2> weights;
+  std::array<uint64_t, kQueryMixCount> weights;
   std::string sql;
 };
 
@@ -50,9 +55,29 @@ const QueryDefinition& get_definition(QueryKind kind) {
        "SELECT status, count(*), sum(charge) FROM shipments "
        "WHERE created_at >= $1 AND customer_id = $2 GROUP BY status"},
       {"find_by_code", {0, 1}, "SELECT * FROM shipments WHERE tracking_code = $1"},
+      {"panel", {0, 0, 1}, ""},
       {"long_scan",
-       {0, 0},
+       {},
        "SELECT shipment_id, status, event_seq, charge FROM shipments WHERE created_at >= $1"},
+      {"distinct_count",
+       {},
+       "SELECT region, count(DISTINCT tracking_code) FROM shipments WHERE created_at >= $1 "
+       "GROUP BY 1"},
+      {"large_join",
+       {},
+       "SELECT a.region, count(*), sum(b.charge) FROM shipments a "
+       "JOIN shipments b ON b.shipment_id = a.shipment_id - a.depot_id "
+       "WHERE a.created_at >= $1 AND b.created_at >= $1 GROUP BY 1"},
+      {"large_sort",
+       {},
+       "SELECT count(*), sum(abs(step)) FROM (SELECT weight_kg - lag(weight_kg) OVER "
+       "(PARTITION BY route_id ORDER BY weight_kg) AS step FROM shipments "
+       "WHERE created_at >= $1) steps"},
+      {"deep_page",
+       {},
+       fmt::format("SELECT shipment_id, tracking_code, weight_kg FROM shipments "
+                   "WHERE created_at >= $1 ORDER BY weight_kg, shipment_id LIMIT {} OFFSET $2",
+                   kPageRowCount)},
   });
   return definitions[std::to_underlying(kind)];
 }
@@ -65,7 +90,14 @@ uint64_t get_weight(QueryKind kind, QueryMix mix) {
 
 std::string_view format_as(QueryKind kind) { return get_definition(kind).name; }
 
-const std::string& get_query_sql(QueryKind kind) { return get_definition(kind).sql; }
+const std::string& get_query_sql(const Query& query) {
+  return query.kind == QueryKind::kPanel ? get_panel(query.panel_index).sql
+                                         : get_definition(query.kind).sql;
+}
+
+uint64_t get_page_offset(const Dataset& dataset) {
+  return std::min(dataset.get_recent_row_count() / 2, kMaxPageOffset);
+}
 
 bool is_in_mix(QueryKind kind, QueryMix mix) { return get_weight(kind, mix) > 0; }
 
@@ -95,26 +127,40 @@ Query draw_query(QueryKind kind, const Dataset& dataset, uint64_t next_shipment_
     query.shipment_id =
         next_shipment_id - 1 - ZipfDistribution(recent_row_count).get_rank(random.draw_fraction());
   }
-  std::ranges::sample(kRegions, query.regions.begin(), query.regions.size(), random);
+  std::ranges::sample(std::views::iota(uint8_t{0}, uint8_t{kRegions.size()}),
+                      query.region_indexes.begin(), query.region_indexes.size(), random);
   return query;
 }
 
 std::vector<std::string> get_query_parameters(const Query& query, const Dataset& dataset) {
   if (query.kind == QueryKind::kTrack) return {std::to_string(query.shipment_id)};
-  if (query.kind == QueryKind::kFindByCode) {
+  const auto get_initial_text = [&](size_t column_index) {
     TextBuffer buffer;
-    return {std::string(std::get<std::string_view>(
-        dataset.generate_value(find_column_index("tracking_code"), query.shipment_id, 0, buffer)))};
-  }
+    return std::string(std::get<std::string_view>(
+        dataset.generate_value(column_index, query.shipment_id, 0, buffer)));
+  };
+  if (query.kind == QueryKind::kFindByCode)
+    return {get_initial_text(find_column_index("tracking_code"))};
   std::vector<std::string> parameters;
   if (query.kind != QueryKind::kAllTime)
     parameters.push_back(format_time(dataset.get_creation_time(query.first_recent_id)));
   if (query.kind == QueryKind::kCustomerOpen || query.kind == QueryKind::kCustomerSummary)
     parameters.push_back(std::to_string(query.customer_id));
   if (query.kind == QueryKind::kStatusBoard || query.kind == QueryKind::kAllTime) {
-    parameters.insert(parameters.end(), query.regions.begin(), query.regions.end());
+    for (const uint8_t index : query.region_indexes) parameters.emplace_back(kRegions[index]);
   }
+  if (query.kind == QueryKind::kPanel)
+    parameters.push_back(get_initial_text(get_panel(query.panel_index).filter_index));
+  if (query.kind == QueryKind::kDeepPage)
+    parameters.push_back(std::to_string(get_page_offset(dataset)));
   return parameters;
+}
+
+std::string format_query(const Query& query, const Dataset& dataset) {
+  std::vector<std::pair<std::string, std::string>> literals;
+  for (const std::string& parameter : get_query_parameters(query, dataset))
+    literals.emplace_back(fmt::format("${}", literals.size() + 1), fmt::format("'{}'", parameter));
+  return absl::StrReplaceAll(get_query_sql(query), literals);
 }
 
 }  // namespace nyala::workload

@@ -1,4 +1,4 @@
-// The queries of the dashboards and of the customers' portal, and their parameters.
+// The queries of the dashboards, of the customers' portal and of analysts, and their parameters.
 #pragma once
 
 #include <array>
@@ -20,29 +20,45 @@ enum class QueryKind : uint8_t {
   kTrack,
   kCustomerSummary,
   kFindByCode,
-  kLongScan,  ///< Read through a cursor, and not part of the mix.
+  kPanel,
+  // The rest are not part of a mix.
+  kLongScan,
+  kDistinctCount,
+  kLargeJoin,
+  kLargeSort,
+  kDeepPage,
 };
 inline constexpr size_t kMixedQueryKindCount = std::to_underlying(QueryKind::kLongScan);
+inline constexpr size_t kPageRowCount = 50;
 
 std::string_view format_as(QueryKind kind);
 
 /// Each kind uses some of the parameters.
 struct Query {
   QueryKind kind = QueryKind::kStatusBoard;
+  /// Indexes of kRegions.
+  std::array<uint8_t, 3> region_indexes{};
+  uint16_t panel_index = 0;
   /// Rows created before this shipment are not recent.
   uint64_t first_recent_id = 0;
-  std::array<std::string_view, 3> regions;
   int64_t customer_id = 0;
+  /// The row to find, or whose initial value a panel filters on.
   uint64_t shipment_id = 0;
 };
 
-enum class QueryMix : uint8_t { kDashboard, kPortal };
+enum class QueryMix : uint8_t { kDashboard, kPortal, kPanels };
+inline constexpr size_t kQueryMixCount = 3;
 
 bool is_in_mix(QueryKind kind, QueryMix mix);
 QueryKind draw_query_kind(QueryMix mix, Random& random);
+/// Leaves Query::panel_index at 0.
 Query draw_query(QueryKind kind, const Dataset& dataset, uint64_t next_shipment_id, Random& random);
 
-const std::string& get_query_sql(QueryKind kind);
+const std::string& get_query_sql(const Query& query);
 std::vector<std::string> get_query_parameters(const Query& query, const Dataset& dataset);
+/// Returns the statement with literals in place of its parameters.
+std::string format_query(const Query& query, const Dataset& dataset);
+/// The OFFSET of kDeepPage.
+uint64_t get_page_offset(const Dataset& dataset);
 
 }  // namespace nyala::workload

@@ -1,16 +1,30 @@
 #include "workload/query_load.h"
 
-#include <absl/strings/str_replace.h>
-
 #include <ranges>
+
+#include "workload/panels.h"
 
 namespace nyala::workload {
 namespace {
 
 /// One answer per query kind is kept for checking at this interval, up to a maximum count.
-constexpr double kSampleIntervalSeconds = 5;
-constexpr size_t kWarmUpThreadCount = 4;
+constexpr double kMinSampleIntervalSeconds = 1;
+/// The panels are sampled as this many kinds, so that the samples are not all of the hottest.
+constexpr size_t kPanelSampleClassCount = 4;
+static_assert(std::to_underlying(QueryKind::kPanel) == kMixedQueryKindCount - 1);
+/// With drops_late_queries, no query is sent later than this after the end of the run.
+constexpr Duration kMaxFinalDelay = std::chrono::milliseconds(100);
+constexpr size_t kWarmUpThreadCount = 8;
 constexpr size_t kFetchRowCount = 2000;
+
+QueryMix draw_mix(const QueryMixOptions& options, Random& random) {
+  double position = random.draw_fraction() * options.get_total_rate();
+  for (const QueryMix mix : {QueryMix::kDashboard, QueryMix::kPortal}) {
+    position -= options.get_rate(mix);
+    if (position < 0) return mix;
+  }
+  return QueryMix::kPanels;
+}
 
 }  // namespace
 
@@ -21,30 +35,34 @@ uint64_t hash_row(const Row& row) {
   return hash_bytes(bytes);
 }
 
-QueryRecord QueryLoad::start_record(QueryKind kind, Clock::time_point due_time,
-                                    Random& random) const {
-  return {.query = draw_query(kind, context_.dataset, context_.next_shipment_id, random),
+QueryRecord start_record(const RunContext& context, QueryKind kind, Clock::time_point due_time,
+                         Random& random) {
+  return {.query = draw_query(kind, context.dataset, context.next_shipment_id, random),
           .sample = {.due_time = due_time},
-          .acknowledged_batch_count = context_.acknowledged_batch_count,
-          .max_commit_timestamp = {context_.max_commit_timestamp}};
+          .queue_time = Clock::now() - due_time,
+          .acknowledged_batch_count = context.acknowledged_batch_count,
+          .max_commit_timestamp = {context.max_commit_timestamp}};
 }
 
-Result<SqlConnection> QueryLoad::open_connection() const {
-  ASSIGN_OR_RETURN(SqlConnection connection, SqlConnection::open_connection(context_.dsn));
-  if (options_.reads_followers)
+Result<SqlConnection> QueryLoad::open_connection(size_t connection_index) const {
+  ASSIGN_OR_RETURN(
+      SqlConnection connection,
+      SqlConnection::open_connection(context_.dsn, connection_index + options_.queries.part_index));
+  if (options_.queries.reads_followers)
     RETURN_IF_ERROR(connection.execute_statement("SET nyala.prefer_followers = on"));
-  if (!options_.uses_scan_cache)
+  if (!options_.queries.uses_scan_cache)
     RETURN_IF_ERROR(connection.execute_statement("SET nyala.scan_cache = off"));
   return connection;
 }
 
-Result<void> QueryLoad::execute_query(std::optional<SqlConnection>& connection, bool keeps_answer,
+Result<void> QueryLoad::execute_query(size_t connection_index, bool keeps_answer,
                                       QueryRecord& record) {
+  std::optional<SqlConnection>& connection = connections_[connection_index];
   if (!connection) {
-    ASSIGN_OR_RETURN(connection, open_connection());
+    ASSIGN_OR_RETURN(connection, open_connection(connection_index));
   }
   const auto response = connection->execute_prepared(
-      get_query_sql(record.query.kind), get_query_parameters(record.query, context_.dataset),
+      get_query_sql(record.query), get_query_parameters(record.query, context_.dataset),
       ParameterFormat::kText, TimestampKind::kSnapshot);
   record.sample.latency = Clock::now() - record.sample.due_time;
   if (!response) {
@@ -57,58 +75,107 @@ Result<void> QueryLoad::execute_query(std::optional<SqlConnection>& connection, 
   return {};
 }
 
+QueryRecord QueryLoad::run_query(size_t connection_index, const ScheduledQuery& query,
+                                 Random& random) {
+  QueryRecord record = start_record(context_, query.kind, query.due_time, random);
+  record.query.panel_index = query.panel_index;
+  if (auto result = execute_query(connection_index, query.keeps_answer, record); !result)
+    record.error = std::move(result).error();
+  return record;
+}
+
+// Every connection prepares every panel, but only one runs it.
+Result<void> QueryLoad::warm_up_connection(size_t connection_index) {
+  const QueryMixOptions& options = options_.queries;
+  std::optional<SqlConnection>& connection = connections_[connection_index];
+  ASSIGN_OR_RETURN(connection, open_connection(connection_index));
+  std::vector<ScheduledQuery> queries;
+  for (uint8_t index = 0; index < kMixedQueryKindCount; ++index) {
+    const auto is_run = [&](QueryMix mix) {
+      return options.get_rate(mix) > 0 && is_in_mix(QueryKind{index}, mix);
+    };
+    if (is_run(QueryMix::kDashboard) || is_run(QueryMix::kPortal))
+      queries.push_back({.kind = QueryKind{index}});
+  }
+  const size_t panel_count = options.get_rate(QueryMix::kPanels) > 0 ? options.panel_count : 0;
+  for (uint16_t index = 0; index < panel_count; ++index) {
+    RETURN_IF_ERROR(connection->prepare_statement(get_panel(index).sql));
+    if (index % connections_.size() == connection_index)
+      queries.push_back({.kind = QueryKind::kPanel, .panel_index = index});
+  }
+  Random random(connection_index);
+  for (const ScheduledQuery& query : queries) {
+    RETURN_IF_ERROR(context_.get_status());
+    const QueryRecord record = run_query(connection_index, query, random);
+    if (record.error && !record.has_error(ErrorCode::kResourceExhausted))
+      return add_context(*record.error, "warm-up");
+  }
+  return {};
+}
+
 Result<void> QueryLoad::open_connections() {
-  context_.run_threads(kWarmUpThreadCount, [&](size_t thread_index) -> Result<void> {
-    Random random(thread_index);
-    for (size_t index = thread_index; index < connections_.size(); index += kWarmUpThreadCount) {
-      for (uint8_t kind = 0; kind < kMixedQueryKindCount && !context_.is_stopped(); ++kind) {
-        if (!is_in_mix(QueryKind{kind}, options_.query_mix)) continue;
-        QueryRecord record = start_record(QueryKind{kind}, Clock::now(), random);
-        RETURN_IF_ERROR(execute_query(connections_[index], false, record));
-      }
-    }
+  if (options_.queries.get_total_rate() == 0) return {};
+  // The first connection fills the caches, which the others would all miss at once.
+  RETURN_IF_ERROR(warm_up_connection(0));
+  std::atomic<size_t> next_index = 1;
+  context_.run_threads(kWarmUpThreadCount, [&](size_t) -> Result<void> {
+    for (size_t index; (index = next_index++) < connections_.size();)
+      RETURN_IF_ERROR(warm_up_connection(index));
     return {};
   });
   return context_.get_status();
 }
 
-std::vector<QueryRecord> QueryLoad::run_queries(TimeRange time_range) {
-  struct ScheduledQuery {
-    QueryKind kind;
-    Clock::time_point due_time;
-    bool keeps_answer;
-  };
-  Random schedule_random(options_.seed + ++run_count_ * 1'000'003);
-  const Duration duration = time_range.end - time_range.start;
-  const double rate = options_.queries_per_second + options_.dashboard_queries_per_second;
-  std::vector<ScheduledQuery> schedule(static_cast<size_t>(get_seconds(duration) * rate));
-  const Duration sample_interval = make_duration(
-      std::max(kSampleIntervalSeconds, get_seconds(duration) / options_.max_checked_answer_count));
-  std::vector<Clock::time_point> next_sample_times(kMixedQueryKindCount, time_range.start);
-  for (size_t index = 0; index < schedule.size(); ++index) {
-    ScheduledQuery& query = schedule[index];
-    const bool is_additional =
-        options_.dashboard_queries_per_second > 0 &&
-        schedule_random.draw_bool(options_.dashboard_queries_per_second / rate);
-    query.kind =
-        draw_query_kind(is_additional ? QueryMix::kDashboard : options_.query_mix, schedule_random);
-    query.due_time = time_range.start + make_duration(index / rate);
-    Clock::time_point& next_sample_time = next_sample_times[std::to_underlying(query.kind)];
-    query.keeps_answer = query.due_time >= next_sample_time;
-    if (query.keeps_answer) next_sample_time += sample_interval;
+std::vector<QueryLoad::ScheduledQuery> QueryLoad::make_schedule(TimeRange time_range,
+                                                                Random& random) const {
+  const QueryMixOptions& options = options_.queries;
+  const double seconds = get_seconds(time_range.end - time_range.start);
+  const double rate = options.get_total_rate();
+  // Each sample class has one kept answer per interval, from the parts in turn.
+  const double sample_seconds =
+      std::max(kMinSampleIntervalSeconds, seconds / options_.max_checked_answer_count);
+  std::array<double, kMixedQueryKindCount + kPanelSampleClassCount - 1> next_sample_seconds{};
+  for (size_t index = 0; index < next_sample_seconds.size(); ++index) {
+    next_sample_seconds[index] =
+        (sample_seconds - kMinSampleIntervalSeconds) / 2 +
+        sample_seconds * ((index + options.part_index) % options.part_count);
   }
+  const ZipfDistribution panel_distribution(options.panel_count);
+  std::vector<ScheduledQuery> schedule;
+  for (size_t index = options.part_index; index < static_cast<size_t>(seconds * rate);
+       index += options.part_count) {
+    ScheduledQuery& query =
+        schedule.emplace_back(time_range.start + make_duration(index / rate),
+                              draw_query_kind(draw_mix(options, random), random));
+    if (query.kind == QueryKind::kPanel)
+      query.panel_index = panel_distribution.get_rank(random.draw_fraction());
+    double& sample_time = next_sample_seconds[std::to_underlying(query.kind) +
+                                              query.panel_index % kPanelSampleClassCount];
+    query.keeps_answer = index / rate >= sample_time;
+    if (query.keeps_answer) sample_time += sample_seconds * options.part_count;
+  }
+  return schedule;
+}
 
-  std::vector<QueryRecord> records(schedule.size());
+std::vector<QueryRecord> QueryLoad::run_queries(TimeRange time_range) {
+  Random schedule_random(options_.seed + ++run_count_ * 1'000'003 +
+                         (options_.queries.part_index << 32) + (context_.next_shipment_id << 40));
+  const std::vector<ScheduledQuery> schedule = make_schedule(time_range, schedule_random);
   const uint64_t parameter_seed = schedule_random.draw_uint64();
+  std::vector<QueryRecord> records(schedule.size());
+  std::atomic<size_t> next_index = 0;
   context_.run_threads(connections_.size(), [&](size_t connection_index) -> Result<void> {
-    Random random(Random(parameter_seed + connection_index).draw_uint64());
-    for (size_t index = connection_index; index < schedule.size(); index += connections_.size()) {
-      if (!context_.sleep_until(schedule[index].due_time)) break;
-      QueryRecord& record = records[index] =
-          start_record(schedule[index].kind, schedule[index].due_time, random);
-      auto result =
-          execute_query(connections_[connection_index], schedule[index].keeps_answer, record);
-      if (!result) record.error = std::move(result).error();
+    for (size_t index; (index = next_index++) < schedule.size();) {
+      const ScheduledQuery& query = schedule[index];
+      if (!context_.sleep_until(query.due_time)) break;
+      if (options_.queries.drops_late_queries && Clock::now() > time_range.end + kMaxFinalDelay) {
+        records[index] = {.query = {query.kind},
+                          .sample = {query.due_time},
+                          .error = Error{ErrorCode::kCancelled, "unsent"}};
+        continue;
+      }
+      Random random(Random(parameter_seed + index).draw_uint64());
+      records[index] = run_query(connection_index, query, random);
     }
     return {};
   });
@@ -116,14 +183,11 @@ std::vector<QueryRecord> QueryLoad::run_queries(TimeRange time_range) {
 }
 
 Result<void> QueryLoad::execute_long_scan(Clock::time_point end_time, QueryRecord& record) {
-  ASSIGN_OR_RETURN(SqlConnection connection, open_connection());
+  ASSIGN_OR_RETURN(SqlConnection connection, open_connection(0));
   if (options_.long_scans.row_count)
     record.query.first_recent_id = context_.next_shipment_id - *options_.long_scans.row_count;
-  const std::string literal =
-      fmt::format("'{}'", get_query_parameters(record.query, context_.dataset)[0]);
-  RETURN_IF_ERROR(connection.execute_statement(
-      "BEGIN; DECLARE long_scan NO SCROLL CURSOR FOR " +
-      absl::StrReplaceAll(get_query_sql(QueryKind::kLongScan), {{"$1", literal}})));
+  RETURN_IF_ERROR(connection.execute_statement("BEGIN; DECLARE long_scan NO SCROLL CURSOR FOR " +
+                                               format_query(record.query, context_.dataset)));
   const double expected_row_count = context_.next_shipment_id - record.query.first_recent_id;
   int64_t row_count = 0;
   uint64_t checksum = 0;
@@ -158,8 +222,8 @@ std::vector<QueryRecord> QueryLoad::run_long_scans(TimeRange time_range) {
         time_range.start + make_duration(scans.start_seconds.value_or(0) +
                                          scans.duration_seconds / 10 * index / records.size());
     while (start_time < time_range.end && context_.sleep_until(start_time)) {
-      QueryRecord& record =
-          records[index].emplace_back(start_record(QueryKind::kLongScan, Clock::now(), random));
+      QueryRecord& record = records[index].emplace_back(
+          start_record(context_, QueryKind::kLongScan, Clock::now(), random));
       if (auto result = execute_long_scan(time_range.end, record); !result)
         record.error = result.error();
       if (scans.start_seconds) break;

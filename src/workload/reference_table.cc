@@ -6,8 +6,11 @@
 
 namespace nyala::workload {
 
-ReferenceTable::ReferenceTable(const Dataset& dataset, std::vector<WriterRecord>& records)
-    : dataset_(dataset), end_id_(dataset.get_initial_row_count()) {
+ReferenceTable::ReferenceTable(const Dataset& dataset, std::span<const ChangedRow> changed_rows,
+                               std::vector<WriterRecord>& records)
+    : dataset_(dataset), changed_rows_(changed_rows), end_id_(dataset.get_initial_row_count()) {
+  for (const ChangedRow& row : changed_rows)
+    end_id_ = std::max(end_id_, uint64_t{row.shipment_id} + 1);
   reserve_shards(records);
   for (WriterRecord& record : records) add_events(record);
   pages_.resize(end_id_ / kPageRows + 1);
@@ -15,6 +18,31 @@ ReferenceTable::ReferenceTable(const Dataset& dataset, std::vector<WriterRecord>
   run_in_parallel(kShardCount, [&](size_t index) {
     std::ranges::stable_sort(shards_[index].events, {}, &Event::commit_timestamp);
   });
+  rewind_events();
+}
+
+void ReferenceTable::rewind_events() {
+  for (auto& page : pages_) page.reset();
+  for (Shard& shard : shards_) shard.applied_count = 0;
+  wrong_outcome_count_ = 0;
+  for (const ChangedRow& row : changed_rows_) {
+    std::ranges::transform(row.shifted_versions, get_mutable_versions(row.shipment_id).versions,
+                           [](int64_t shifted_version) { return shifted_version - 1; });
+  }
+}
+
+std::vector<ChangedRow> ReferenceTable::list_changed_rows() const {
+  std::vector<ChangedRow> rows;
+  for (uint64_t page_index = 0; page_index < pages_.size(); ++page_index) {
+    for (uint64_t offset = 0; pages_[page_index] && offset < kPageRows; ++offset) {
+      const uint64_t shipment_id = page_index * kPageRows + offset;
+      const RowVersions& row = (*pages_[page_index])[offset];
+      if (row == get_loaded_versions(shipment_id)) continue;
+      std::ranges::transform(row.versions, rows.emplace_back(shipment_id).shifted_versions.begin(),
+                             [](int64_t version) { return version + 1; });
+    }
+  }
+  return rows;
 }
 
 // The events of a long run take many gigabytes, which growing vectors would double.
@@ -68,15 +96,19 @@ void ReferenceTable::visit_events(const std::function<void(const Event&)>& visit
   });
 }
 
-RowOutcome ReferenceTable::apply_event(const Event& event) {
-  const uint64_t page_index = event.shipment_id / kPageRows;
+RowVersions& ReferenceTable::get_mutable_versions(uint64_t shipment_id) {
+  const uint64_t page_index = shipment_id / kPageRows;
   if (!pages_[page_index]) {
     auto page = std::make_unique<Page>();
     for (uint64_t offset = 0; offset < kPageRows; ++offset)
-      (*page)[offset] = get_versions(page_index * kPageRows + offset);
+      (*page)[offset] = get_loaded_versions(page_index * kPageRows + offset);
     pages_[page_index] = std::move(page);
   }
-  RowVersions& row = (*pages_[page_index])[event.shipment_id % kPageRows];
+  return (*pages_[page_index])[shipment_id % kPageRows];
+}
+
+RowOutcome ReferenceTable::apply_event(const Event& event) {
+  RowVersions& row = get_mutable_versions(event.shipment_id);
   const bool was_present = row.is_present();
   const auto version = static_cast<int64_t>(event.version);
   switch (event.kind) {
@@ -104,6 +136,10 @@ RowVersions ReferenceTable::get_versions(uint64_t shipment_id) const {
   const uint64_t page_index = shipment_id / kPageRows;
   if (page_index < pages_.size() && pages_[page_index])
     return (*pages_[page_index])[shipment_id % kPageRows];
+  return get_loaded_versions(shipment_id);
+}
+
+RowVersions ReferenceTable::get_loaded_versions(uint64_t shipment_id) const {
   return shipment_id < dataset_.get_initial_row_count() ? RowVersions{{0, 0, 0}} : RowVersions{};
 }
 

@@ -20,13 +20,26 @@ struct RowVersions {
 
   int64_t get_version(ColumnGroup group) const { return versions[std::to_underlying(group)]; }
   bool is_present() const { return std::ranges::max(versions) != kUnset; }
+  bool operator==(const RowVersions&) const = default;
+};
+
+/// A row that differs from the loaded table.
+struct ChangedRow {
+  uint32_t shipment_id = 0;
+  /// Each is one more than that of RowVersions, so the default is an absent row.
+  std::array<uint32_t, 3> shifted_versions{};
 };
 
 class ReferenceTable {
  public:
-  /// Starts with the initial rows. Consumes `records`.
-  ReferenceTable(const Dataset& dataset, std::vector<WriterRecord>& records);
+  /// Starts with the loaded rows and `changed_rows`, which must outlive it. A later element
+  /// overrides an earlier one. Consumes `records`, whose events must all be acknowledged.
+  ReferenceTable(const Dataset& dataset, std::span<const ChangedRow> changed_rows,
+                 std::vector<WriterRecord>& records);
 
+  /// Returns to the state before the first event.
+  void rewind_events();
+  std::vector<ChangedRow> list_changed_rows() const;
   /// Applies the events committed at or before `timestamp`, which must not decrease between calls.
   void advance_to(Timestamp timestamp);
   /// The number of applied events whose reported outcome differs from the expected one.
@@ -61,9 +74,12 @@ class ReferenceTable {
   }
   void reserve_shards(const std::vector<WriterRecord>& records);
   void add_events(WriterRecord& record);
+  RowVersions get_loaded_versions(uint64_t shipment_id) const;
+  RowVersions& get_mutable_versions(uint64_t shipment_id);
   RowOutcome apply_event(const Event& event);
 
   const Dataset& dataset_;
+  const std::span<const ChangedRow> changed_rows_;
   uint64_t end_id_;
   std::array<Shard, kShardCount> shards_;
   /// A page is allocated when one of its rows is first written.

@@ -10,6 +10,11 @@ namespace {
 
 /// The time that the cluster has to adapt to a lasting fault.
 constexpr Duration kSettlingTime = std::chrono::seconds(5);
+/// How long the effect of the start and of the end of a fault is measured.
+constexpr Duration kOnsetTime = std::chrono::seconds(10);
+constexpr Duration kReturnTime = std::chrono::seconds(30);
+/// A request that was in flight when a disturbance began was due slightly before it.
+constexpr Duration kInFlightTime = std::chrono::milliseconds(100);
 
 double round_figure(double value) { return std::round(value * 1000) / 1000; }
 
@@ -32,6 +37,28 @@ double estimate_safe_time_wait_ms(const ResourceUsage& first, const ResourceUsag
 
 Json get_query_p99_ms(const Measurements& measurements, TimeRange time_range) {
   return summarize_queries(measurements.queries, time_range)["all"]["p99_ms"];
+}
+
+std::span<const QueryRecord> select_records(std::span<const QueryRecord> records,
+                                            TimeRange time_range) {
+  const auto get_due_time = [](const QueryRecord& record) { return record.sample.due_time; };
+  const auto first = std::ranges::lower_bound(records, time_range.start, {}, get_due_time);
+  return {first, std::ranges::lower_bound(first, records.end(), time_range.end, {}, get_due_time)};
+}
+
+void print_timeline(const Json& timeline) {
+  constexpr std::string_view kFormat = "  {:>8}{:>22}{:>22}{:>22}{:>10}\n";
+  fmt::print(kFormat, "until s", "write p50/p99", "status_board p50/p99", "all queries p50/p99",
+             "rejected");
+  for (const Json& interval : timeline) {
+    const auto format_latency = [&](const char* key) {
+      return fmt::format("{:.1f}/{:.1f}", interval[key]["p50_ms"].get<double>(),
+                         interval[key]["p99_ms"].get<double>());
+    };
+    fmt::print(kFormat, interval["end_seconds"].get<double>(), format_latency("acknowledgements"),
+               format_latency("status_board"), format_latency("all_queries"),
+               interval["rejections"]["count"].get<size_t>());
+  }
 }
 
 }  // namespace
@@ -58,7 +85,7 @@ Json summarize_latencies(std::span<const LatencySample> samples, TimeRange time_
 Json summarize_queries(std::span<const QueryRecord> records, TimeRange time_range) {
   std::vector<LatencySample> all_samples;
   std::array<std::vector<LatencySample>, kMixedQueryKindCount> samples_by_kind;
-  for (const QueryRecord& record : records) {
+  for (const QueryRecord& record : select_records(records, time_range)) {
     if (record.error) continue;
     all_samples.push_back(record.sample);
     samples_by_kind[std::to_underlying(record.query.kind)].push_back(record.sample);
@@ -69,6 +96,22 @@ Json summarize_queries(std::span<const QueryRecord> records, TimeRange time_rang
   }
   summary["all"] = summarize_latencies(all_samples, time_range);
   return summary;
+}
+
+Json summarize_rejections(std::span<const QueryRecord> records, TimeRange time_range) {
+  std::vector<LatencySample> samples;
+  for (const QueryRecord& record : select_records(records, time_range)) {
+    if (record.has_error(ErrorCode::kResourceExhausted))
+      samples.push_back({record.sample.due_time, record.sample.latency - record.queue_time});
+  }
+  return summarize_latencies(samples, time_range);
+}
+
+double get_completion_rate(std::span<const QueryRecord> records, TimeRange time_range) {
+  const auto count = std::ranges::count_if(records, [&](const QueryRecord& record) {
+    return !record.error && record.sample.due_time + record.sample.latency < time_range.end;
+  });
+  return round_figure(count / get_seconds(time_range.end - time_range.start));
 }
 
 Json summarize_usage(const UsageSample& first, const UsageSample& last) {
@@ -123,13 +166,18 @@ Json make_timeline(const Measurements& measurements) {
   for (size_t index = 1; index < measurements.usage_samples.size(); ++index) {
     const UsageSample& first = measurements.usage_samples[index - 1];
     const UsageSample& last = measurements.usage_samples[index];
-    const TimeRange interval{first.time, last.time};
+    const Clock::time_point start =
+        measurements.time_range.start + (index - 1) * measurements.interval;
+    const TimeRange interval{start,
+                             std::min(start + measurements.interval, measurements.time_range.end)};
     const Json queries = summarize_queries(measurements.queries, interval);
     timeline.push_back(
-        {{"end_seconds", round_figure(get_seconds(last.time - measurements.time_range.start))},
+        {{"end_seconds", round_figure(get_seconds(interval.end - measurements.time_range.start))},
          {"acknowledgements", summarize_latencies(measurements.write_latencies, interval)},
          {"status_board", queries["status_board"]},
          {"all_queries", queries["all"]},
+         {"queries", queries},
+         {"rejections", summarize_rejections(measurements.queries, interval)},
          {"tablet_servers", summarize_usage(first, last)},
          {"metrics", last.usage.metrics}});
   }
@@ -138,28 +186,38 @@ Json make_timeline(const Measurements& measurements) {
 
 Json summarize_fault(const Measurements& measurements, TimeRange fault_range,
                      const FaultRecord& record) {
-  // A write that was in flight when the fault began was due slightly before it.
-  const TimeRange affected_range{fault_range.start - std::chrono::milliseconds(100),
-                                 measurements.time_range.end};
+  const TimeRange affected_range{fault_range.start - kInFlightTime, measurements.time_range.end};
   const auto get_longest_stall_ms = [&](std::span<const LatencySample> samples) {
     return samples.empty() ? Json() : summarize_latencies(samples, affected_range)["max_ms"];
   };
   const TimeRange healthy_range{measurements.time_range.start, affected_range.start};
   const TimeRange settled_range{fault_range.start + kSettlingTime, fault_range.end};
-  return {
-      {"start_seconds", get_seconds(fault_range.start - measurements.time_range.start)},
-      {"end_seconds", get_seconds(fault_range.end - measurements.time_range.start)},
-      {"longest_write_stall_ms", get_longest_stall_ms(measurements.write_latencies)},
-      {"unaffected_write_stall_ms", get_longest_stall_ms(record.unaffected_write_latencies)},
-      {"query_p99_before_ms", get_query_p99_ms(measurements, healthy_range)},
-      {"query_p99_settled_ms", get_query_p99_ms(measurements, settled_range)},
-      {"write_p99_before_ms",
-       summarize_latencies(measurements.write_latencies, healthy_range)["p99_ms"]},
-      {"write_p99_settled_ms",
-       summarize_latencies(measurements.write_latencies, settled_range)["p99_ms"]},
-      {"query_p99_after_ms",
-       get_query_p99_ms(measurements, {fault_range.start, fault_range.start + kSampleInterval})},
-      {"restart_seconds", get_seconds(record.restart_duration)}};
+  const TimeRange return_range{fault_range.end, fault_range.end + kReturnTime};
+  const auto get_p99_from = [&](int seconds) {
+    return get_query_p99_ms(measurements,
+                            {fault_range.start + std::chrono::seconds(seconds), fault_range.end});
+  };
+  return {{"start_seconds", get_seconds(fault_range.start - measurements.time_range.start)},
+          {"end_seconds", get_seconds(fault_range.end - measurements.time_range.start)},
+          {"longest_write_stall_ms", get_longest_stall_ms(measurements.write_latencies)},
+          {"unaffected_write_stall_ms", get_longest_stall_ms(record.unaffected_write_latencies)},
+          {"query_p99_before_ms", get_query_p99_ms(measurements, healthy_range)},
+          {"query_p99_settled_ms", get_query_p99_ms(measurements, settled_range)},
+          {"write_p99_before_ms",
+           summarize_latencies(measurements.write_latencies, healthy_range)["p99_ms"]},
+          {"write_p99_settled_ms",
+           summarize_latencies(measurements.write_latencies, settled_range)["p99_ms"]},
+          {"query_p99_after_ms",
+           get_query_p99_ms(measurements, {fault_range.start, fault_range.start + kOnsetTime})},
+          {"longest_query_ms",
+           summarize_queries(measurements.queries,
+                             {affected_range.start, fault_range.end})["all"]["max_ms"]},
+          {"query_p99_from_1s_ms", get_p99_from(1)},
+          {"query_p99_from_3s_ms", get_p99_from(3)},
+          {"query_p99_return_ms", get_query_p99_ms(measurements, return_range)},
+          {"write_p99_return_ms",
+           summarize_latencies(measurements.write_latencies, return_range)["p99_ms"]},
+          {"restart_seconds", get_seconds(record.restart_duration)}};
 }
 
 Json summarize_long_scans(const Measurements& measurements, Clock::time_point end_time) {
@@ -174,14 +232,36 @@ Json summarize_long_scans(const Measurements& measurements, Clock::time_point en
           {"query_p99_during_ms", get_query_p99_ms(measurements, during)}};
 }
 
+Json summarize_neighbors(const Measurements& measurements, TimeRange neighbor_range) {
+  const TimeRange alone_range{measurements.time_range.start, neighbor_range.start - kInFlightTime};
+  const Json beside = summarize_queries(measurements.queries, neighbor_range)["all"];
+  Json summary = {
+      {"start_seconds", get_seconds(neighbor_range.start - measurements.time_range.start)},
+      {"query_p99_alone_ms", get_query_p99_ms(measurements, alone_range)},
+      {"query_p99_beside_ms", beside["p99_ms"]},
+      {"longest_query_ms", beside["max_ms"]},
+      {"write_p99_alone_ms",
+       summarize_latencies(measurements.write_latencies, alone_range)["p99_ms"]},
+      {"write_p99_beside_ms",
+       summarize_latencies(measurements.write_latencies, neighbor_range)["p99_ms"]}};
+  const double seconds = get_seconds(neighbor_range.end - neighbor_range.start);
+  for (const auto& [kind, record] : measurements.neighbors) {
+    Json figures = summarize_latencies(record.latencies, neighbor_range);
+    figures.update({{"sessions", record.session_count},
+                    {"per_second", round_figure(record.latencies.size() / seconds)},
+                    {"rows_per_second", std::llround(record.row_count / seconds)},
+                    {"failures", record.errors.size()}});
+    summary[kNeighborNames[std::to_underlying(kind)]] = std::move(figures);
+  }
+  return summary;
+}
+
 Result<void> write_latencies(const Measurements& measurements, const std::string& path) {
-  const Duration unix_offset =
-      std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
   std::ofstream output(path);
   const auto write_sample = [&](std::string_view operation, const LatencySample& sample,
                                 Timestamp snapshot) {
     output << fmt::format("{},{:.3f},{:.3f},{}\n", operation,
-                          get_seconds(sample.due_time.time_since_epoch() + unix_offset),
+                          convert_to_unix_seconds(sample.due_time),
                           1e3 * get_seconds(sample.latency), snapshot.value);
   };
   output << "operation,due_unix_seconds,latency_ms,snapshot\n";
@@ -203,9 +283,13 @@ void print_report(const Json& report) {
     for (const auto& [name, figures] : report["queries"].items()) {
       if (figures["count"] != 0) print_latency_row(name, figures, report["quiet_queries"][name]);
     }
+    if (report["rejections"]["count"] != 0)
+      print_latency_row("rejections", report["rejections"], {});
+    if (report["timeline"].size() > 1) print_timeline(report["timeline"]);
   }
   for (const auto& [key, value] : report.items()) {
-    if (!key.ends_with("queries") && key != "acknowledgements" && key != "timeline") {
+    if (!key.ends_with("queries") && key != "acknowledgements" && key != "rejections" &&
+        key != "timeline") {
       fmt::println("{}: {}", key, value.dump());
     }
   }

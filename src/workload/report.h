@@ -5,14 +5,13 @@
 #include <nlohmann/json.hpp>
 
 #include "workload/fault_injection.h"
+#include "workload/neighbors.h"
 #include "workload/query_load.h"
 #include "workload/resource_usage.h"
 
 namespace nyala::workload {
 
 using Json = nlohmann::ordered_json;
-
-inline constexpr Duration kSampleInterval = std::chrono::seconds(10);
 
 /// The default replication factor of a local cluster with `server_count` tablet servers.
 inline size_t get_replica_count(size_t server_count) { return std::min<size_t>(server_count, 3); }
@@ -30,16 +29,24 @@ struct UsageSample {
 struct Measurements {
   TimeRange time_range;
   std::vector<LatencySample> write_latencies;
+  /// Sorted by due time.
   std::vector<QueryRecord> queries;
   std::vector<QueryRecord> long_scans;
+  NeighborRecords neighbors;
+  Duration interval{};
   /// One per interval boundary.
   std::vector<UsageSample> usage_samples;
 };
 
 /// Returns count, p50_ms, p99_ms and max_ms of the samples that were due in `time_range`.
 Json summarize_latencies(std::span<const LatencySample> samples, TimeRange time_range);
-/// Returns the same per query kind and for "all", without the failed queries.
+/// Returns the same per query kind and for "all", without the failed queries. This and the next
+/// require `records` sorted by due time.
 Json summarize_queries(std::span<const QueryRecord> records, TimeRange time_range);
+/// Returns the same for the rejected queries, from when they were sent.
+Json summarize_rejections(std::span<const QueryRecord> records, TimeRange time_range);
+/// Returns the rate of the successful queries that ended in `time_range`.
+double get_completion_rate(std::span<const QueryRecord> records, TimeRange time_range);
 Json summarize_usage(const UsageSample& first, const UsageSample& last);
 /// Returns one element per interval.
 Json make_timeline(const Measurements& measurements);
@@ -48,6 +55,7 @@ Json summarize_fault(const Measurements& measurements, TimeRange fault_range,
 /// Compares the queries that were due while all long scans ran, and before `end_time`, with those
 /// due before the first scan.
 Json summarize_long_scans(const Measurements& measurements, Clock::time_point end_time);
+Json summarize_neighbors(const Measurements& measurements, TimeRange neighbor_range);
 /// Writes one CSV line per write batch and successful query.
 Result<void> write_latencies(const Measurements& measurements, const std::string& path);
 

@@ -3,6 +3,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <set>
+#include <thread>
+
 #include "cli/master_connection.h"
 #include "common/process/machine_resources.h"
 #include "server/process/http_endpoint.h"
@@ -58,6 +61,7 @@ void ResourceMonitor::Series::update_counter(double new_value) {
 void ResourceMonitor::sample_local_servers(const std::string& directory) {
   const auto cluster = get_local_cluster_status(directory);
   if (!cluster) return;
+  std::vector<std::string> http_addresses;
   for (const NodeStatus& node : cluster->nodes) {
     if (node.role != NodeRole::kTabletServer || !node.pid) continue;
     SeriesByName& series = series_by_address_[node.http_address];
@@ -65,8 +69,9 @@ void ResourceMonitor::sample_local_servers(const std::string& directory) {
     const std::string io_path = fmt::format("/proc/{}/io", *node.pid);
     series[kWrittenBytesSeries].update_counter(read_labelled_number(io_path, "write_bytes:"));
     series[kReadBytesSeries].update_counter(read_labelled_number(io_path, "read_bytes:"));
-    sample_metrics(node.http_address, cluster->http_password);
+    http_addresses.push_back(node.http_address);
   }
+  sample_metrics(http_addresses, cluster->http_password);
 }
 
 void ResourceMonitor::sample_remote_servers() {
@@ -74,16 +79,26 @@ void ResourceMonitor::sample_remote_servers() {
   if (!masters) return;
   const auto cluster = masters->run_call(kGetClusterStatusMethod, {}, kRequestTimeout);
   if (!cluster) return;
+  std::vector<std::string> http_addresses;
   for (const pb::ServerStatus& server : cluster->servers()) {
     if (server.is_live() && !server.http_address().empty())
-      sample_metrics(server.http_address(), {});
+      http_addresses.push_back(server.http_address());
+  }
+  sample_metrics(http_addresses, {});
+}
+
+void ResourceMonitor::sample_metrics(const std::vector<std::string>& http_addresses,
+                                     const std::string& password) {
+  std::vector<std::jthread> threads;
+  for (const std::string& address : std::set(std::from_range, http_addresses)) {
+    threads.emplace_back([address, &password, &series = series_by_address_[address]] {
+      parse_metrics(fetch_page(address, "/metrics", kRequestTimeout, password).body, series);
+    });
   }
 }
 
-void ResourceMonitor::sample_metrics(const std::string& http_address, const std::string& password) {
-  SeriesByName& series = series_by_address_[http_address];
-  const HttpResponse response = fetch_page(http_address, "/metrics", kRequestTimeout, password);
-  for (const std::string_view line : absl::StrSplit(response.body, '\n')) {
+void ResourceMonitor::parse_metrics(std::string_view page, SeriesByName& series) {
+  for (const std::string_view line : absl::StrSplit(page, '\n')) {
     const auto [name, text] = std::pair<std::string, std::string_view>(absl::StrSplit(line, ' '));
     double value = 0;
     if (!absl::SimpleAtod(text, &value)) continue;
@@ -96,14 +111,8 @@ void ResourceMonitor::sample_metrics(const std::string& http_address, const std:
 }
 
 ResourceUsage ResourceMonitor::measure_usage() {
-  const ConnectionOptions& existing = options_.existing_cluster;
-  if (!existing.is_specified()) {
-    sample_local_servers(options_.local_cluster.directory);
-  } else if (!existing.cluster_directory.empty()) {
-    sample_local_servers(existing.cluster_directory);
-  } else {
-    sample_remote_servers();
-  }
+  const std::string& directory = options_.get_cluster_directory();
+  directory.empty() ? sample_remote_servers() : sample_local_servers(directory);
   ResourceUsage usage{.server_count = series_by_address_.size()};
   for (const auto& [address, series_by_name] : series_by_address_) {
     for (const auto& [name, series] : series_by_name)

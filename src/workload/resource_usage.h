@@ -46,7 +46,9 @@ class ResourceMonitor {
   void sample_local_servers(const std::string& directory);
   /// Reaches the servers whose /metrics needs neither TLS nor a password.
   void sample_remote_servers();
-  void sample_metrics(const std::string& http_address, const std::string& password);
+  /// Asks all servers at once, so that those that do not answer cost one timeout.
+  void sample_metrics(const std::vector<std::string>& http_addresses, const std::string& password);
+  static void parse_metrics(std::string_view page, SeriesByName& series);
 
   const BenchmarkOptions& options_;
   std::map<std::string, SeriesByName> series_by_address_;

@@ -20,9 +20,11 @@ void install_interrupt_handler() {
   }
 }
 
-RunContext::RunContext(Dataset dataset, const ClusterEndpoint& endpoint, std::string dsn)
+RunContext::RunContext(Dataset dataset, const ClusterEndpoint& endpoint, std::string dsn,
+                       std::string table_name)
     : dataset(dataset),
       dsn(std::move(dsn)),
+      table_name(std::move(table_name)),
       next_shipment_id(dataset.get_initial_row_count()),
       connect_options_{.client = {.master_addresses = endpoint.master_addresses,
                                   .default_timeout = kClientTimeout},
@@ -32,7 +34,7 @@ RunContext::RunContext(Dataset dataset, const ClusterEndpoint& endpoint, std::st
 Result<RunContext::Connection> RunContext::connect_client() const {
   Connection connection;
   ASSIGN_OR_RETURN(connection.client, BlockingClient::create_client(connect_options_));
-  ASSIGN_OR_RETURN(connection.table, connection.client->open_table("shipments"));
+  ASSIGN_OR_RETURN(connection.table, connection.client->open_table(table_name));
   RETURN_IF_ERROR(check_shipment_columns(connection.table->schema));
   return connection;
 }
@@ -67,6 +69,16 @@ bool RunContext::sleep_until(Clock::time_point time) const {
     std::this_thread::sleep_until(std::min(time, Clock::now() + kStopPollInterval));
   }
   return !is_stopped();
+}
+
+double convert_to_unix_seconds(Clock::time_point time) {
+  static const Duration offset =
+      std::chrono::system_clock::now().time_since_epoch() - Clock::now().time_since_epoch();
+  return get_seconds(time.time_since_epoch() + offset);
+}
+
+size_t get_generator_thread_count() {
+  return std::max(1U, std::thread::hardware_concurrency() / 5);
 }
 
 void run_in_parallel(size_t count, const std::function<void(size_t)>& function) {

@@ -22,6 +22,14 @@ inline Duration make_duration(double seconds) {
   return Duration(static_cast<int64_t>(seconds * 1e9));
 }
 
+struct TimeRange {
+  Clock::time_point start;
+  Clock::time_point end;
+};
+
+/// Returns the Unix time of `time` in seconds.
+double convert_to_unix_seconds(Clock::time_point time);
+
 /// One request of an open-loop schedule.
 struct LatencySample {
   Clock::time_point due_time;
@@ -34,10 +42,12 @@ void install_interrupt_handler();
 /// Thread-safe.
 class RunContext {
  public:
-  RunContext(Dataset dataset, const ClusterEndpoint& endpoint, std::string dsn);
+  RunContext(Dataset dataset, const ClusterEndpoint& endpoint, std::string dsn,
+             std::string table_name = "shipments");
 
   const Dataset dataset;
   const std::string dsn;
+  const std::string table_name;
 
   /// One past the greatest shipment ID that a writer has submitted.
   std::atomic<uint64_t> next_shipment_id;
@@ -52,7 +62,7 @@ class RunContext {
     std::unique_ptr<BlockingClient> client;
     TableHandle table;
   };
-  /// Returns a client for the calling thread, and the shipments table.
+  /// Returns a client for the calling thread, and the table.
   Result<Connection> connect_client() const;
   const ConnectOptions& get_connect_options() const { return connect_options_; }
 
@@ -78,6 +88,9 @@ void raise_atomic(std::atomic<T>& target, T value) {
   for (T current = target; current < value && !target.compare_exchange_weak(current, value);) {
   }
 }
+
+/// The number of threads that generate rows for an unlimited rate.
+size_t get_generator_thread_count();
 
 /// Runs `function(index)` for every index below `count`, on all CPUs.
 void run_in_parallel(size_t count, const std::function<void(size_t)>& function);

@@ -196,17 +196,21 @@ std::string_view get_depot_country(uint64_t depot_id) {
   return kCountries[Random(depot_id).draw_below(kCountries.size())];
 }
 
-std::vector<std::string> get_setup_statements(size_t tablet_count) {
+std::string make_create_statement(std::string_view table_name, size_t tablet_count) {
   std::vector<std::string> columns;
   for (const ColumnDefinition& column : kColumns)
     columns.push_back(fmt::format("{} {}", column.name, column.type));
+  return fmt::format("CREATE TABLE {} ({}, PRIMARY KEY (shipment_id)) WITH (tablets = {})",
+                     table_name, fmt::join(columns, ", "), tablet_count);
+}
+
+std::vector<std::string> get_setup_statements(size_t tablet_count) {
   std::vector<std::string> depots;
   for (uint64_t depot_id = 1; depot_id <= kDepotCount; ++depot_id) {
     depots.push_back(
         fmt::format("({0}, 'depot-{0}', '{1}')", depot_id, get_depot_country(depot_id)));
   }
-  return {fmt::format("CREATE TABLE shipments ({}, PRIMARY KEY (shipment_id)) WITH (tablets = {})",
-                      fmt::join(columns, ", "), tablet_count),
+  return {make_create_statement("shipments", tablet_count),
           "CREATE TABLE depots (depot_id integer PRIMARY KEY, name text, country text) WITH "
           "(tablets = 1)",
           fmt::format("INSERT INTO depots VALUES {}", fmt::join(depots, ", "))};

@@ -50,6 +50,7 @@ class Dataset {
       : seed_(seed), initial_row_count_(initial_row_count), updates_text_(updates_text) {}
 
   uint64_t get_seed() const { return seed_; }
+  bool has_text_updates() const { return updates_text_; }
   /// The initial shipments have the IDs [0, initial_row_count).
   uint64_t get_initial_row_count() const { return initial_row_count_; }
   /// "Recent" is this many of the newest rows.
@@ -86,6 +87,8 @@ class ZipfDistribution {
 int64_t get_customer_id(uint64_t rank);
 std::string_view get_depot_country(uint64_t depot_id);
 
+/// Returns the statement that creates a table with the columns of `shipments`.
+std::string make_create_statement(std::string_view table_name, size_t tablet_count);
 /// Returns the statements that create `shipments`, and create and fill `depots`.
 std::vector<std::string> get_setup_statements(size_t tablet_count);
 

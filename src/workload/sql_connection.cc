@@ -1,10 +1,13 @@
 #include "workload/sql_connection.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 #include <absl/time/time.h>
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <ranges>
 
 #include "common/check.h"
@@ -70,6 +73,30 @@ Timestamp parse_timestamp(const SqlResult& result) {
   return {std::strtoull(PQgetvalue(result.get_native_result(), 0, 0), nullptr, 10)};
 }
 
+/// libpq's own load_balance_hosts draws at random, which gives few connections uneven shares.
+PGconn* connect_to_host(const std::string& dsn, size_t first_host_index) {
+  const std::unique_ptr<PQconninfoOption, decltype(&PQconninfoFree)> options(
+      PQconninfoParse(dsn.c_str(), nullptr), PQconninfoFree);
+  std::map<std::string, std::string> lists;
+  for (const auto* option = options.get(); option && option->keyword; ++option) {
+    const std::string keyword = option->keyword;
+    if (!option->val || (!keyword.starts_with("host") && keyword != "port")) continue;
+    std::vector<std::string> items = absl::StrSplit(option->val, ',');
+    std::ranges::rotate(items, items.begin() + first_host_index % items.size());
+    lists[keyword] = absl::StrJoin(items, ",");
+  }
+  // The keywords after dbname override those of the connection string in it.
+  std::vector<const char*> keywords = {"dbname"};
+  std::vector<const char*> values = {dsn.c_str()};
+  for (const auto& [keyword, list] : lists) {
+    keywords.push_back(keyword.c_str());
+    values.push_back(list.c_str());
+  }
+  keywords.push_back(nullptr);
+  values.push_back(nullptr);
+  return PQconnectdbParams(keywords.data(), values.data(), /*expand_dbname=*/1);
+}
+
 }  // namespace
 
 std::string format_time(int64_t unix_microseconds) {
@@ -91,8 +118,9 @@ std::vector<Row> SqlResult::parse_rows() const {
   return rows;
 }
 
-Result<SqlConnection> SqlConnection::open_connection(const std::string& dsn) {
-  SqlConnection connection(PQconnectdb(dsn.c_str()));
+Result<SqlConnection> SqlConnection::open_connection(const std::string& dsn,
+                                                     size_t first_host_index) {
+  SqlConnection connection(connect_to_host(dsn, first_host_index));
   RETURN_IF_ERROR(connection.execute_statement("SET timezone = 'UTC'"));
   return connection;
 }
@@ -112,14 +140,22 @@ Result<SqlResult> SqlConnection::execute_statement(const std::string& sql) {
 }
 
 Result<std::string> SqlConnection::prepare_statement(const std::string& sql) {
-  const size_t index = std::ranges::find(prepared_statements_, sql) - prepared_statements_.begin();
-  std::string name = std::to_string(index);
-  if (index == prepared_statements_.size()) {
-    RETURN_IF_ERROR(
-        check_result(PQprepare(connection_.get(), name.c_str(), sql.c_str(), 0, nullptr)));
-    prepared_statements_.push_back(sql);
-  }
-  return name;
+  if (const auto found = names_by_statement_.find(sql); found != names_by_statement_.end())
+    return found->second;
+  const std::string name = std::to_string(names_by_statement_.size());
+  RETURN_IF_ERROR(
+      check_result(PQprepare(connection_.get(), name.c_str(), sql.c_str(), 0, nullptr)));
+  return names_by_statement_[sql] = name;
+}
+
+Result<void> SqlConnection::send_statement(const std::string& sql) {
+  if (PQsendQuery(connection_.get(), sql.c_str()) == 0) RETURN_IF_ERROR(check_result(nullptr));
+  return {};
+}
+
+void SqlConnection::cancel_statement() const {
+  std::array<char, 256> ignored_message{};
+  PQcancel(cancel_handle_.get(), ignored_message.data(), ignored_message.size());
 }
 
 Result<TimestampedResult> SqlConnection::execute_prepared(const std::string& sql,

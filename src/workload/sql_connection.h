@@ -1,6 +1,7 @@
 // A blocking libpq connection.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <libpq-fe.h>
 
 #include <memory>
@@ -43,7 +44,8 @@ struct BoundStatement {
 
 class SqlConnection {
  public:
-  static Result<SqlConnection> open_connection(const std::string& dsn);
+  /// Tries the hosts of `dsn` in turn, starting at `first_host_index` modulo their number.
+  static Result<SqlConnection> open_connection(const std::string& dsn, size_t first_host_index = 0);
 
   Result<SqlResult> execute_statement(const std::string& sql);
   /// Prepares `sql` on its first use, executes it, and reads the session's last timestamp of
@@ -57,16 +59,22 @@ class SqlConnection {
   Result<TimestampedResult> execute_batch(std::span<const BoundStatement> statements,
                                           ParameterFormat format, TimestampKind timestamp_kind);
   Result<Timestamp> read_last_timestamp(TimestampKind kind);
+  /// Returns the name of the prepared statement. Only the first call for `sql` has a round trip.
+  Result<std::string> prepare_statement(const std::string& sql);
+  /// Sends `sql`, and never reads its result. The connection is then unusable.
+  Result<void> send_statement(const std::string& sql);
+  /// Cancels the running statement, if there is one. Thread-safe.
+  void cancel_statement() const;
 
  private:
-  explicit SqlConnection(PGconn* connection) : connection_(connection, PQfinish) {}
+  explicit SqlConnection(PGconn* connection)
+      : connection_(connection, PQfinish), cancel_handle_(PQgetCancel(connection), PQfreeCancel) {}
 
   Result<SqlResult> check_result(PGresult* native_result) const;
-  Result<std::string> prepare_statement(const std::string& sql);
 
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection_;
-  /// A statement's name is its index.
-  std::vector<std::string> prepared_statements_;
+  std::unique_ptr<PGcancel, decltype(&PQfreeCancel)> cancel_handle_;
+  absl::flat_hash_map<std::string, std::string> names_by_statement_;
 };
 
 /// Returns the SQL literal, without quotes, of a timestamptz.

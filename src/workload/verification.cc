@@ -23,7 +23,8 @@ bool is_same_row(QueryKind kind, Row expected, const Row& actual) {
 /// Returns a description of the first difference.
 std::optional<std::string> compare_answers(QueryKind kind, std::vector<Row> expected,
                                            std::vector<Row> actual) {
-  if (kind != QueryKind::kTopCustomers && kind != QueryKind::kCustomerOpen) {
+  if (kind != QueryKind::kTopCustomers && kind != QueryKind::kCustomerOpen &&
+      kind != QueryKind::kDeepPage) {
     std::ranges::sort(expected);
     std::ranges::sort(actual);
   }
@@ -118,7 +119,6 @@ class RowComparator {
 
 void verify_queries(ReferenceTable& table, std::vector<const QueryRecord*> records,
                     VerificationResult& result) {
-  std::erase_if(records, [](const QueryRecord* record) { return record->error.has_value(); });
   result.stale_snapshot_count = count_stale_snapshots(table, records);
   std::erase_if(records, [](const QueryRecord* record) { return !record->answer; });
   std::ranges::sort(records, {}, &QueryRecord::snapshot_timestamp);
@@ -128,9 +128,9 @@ void verify_queries(ReferenceTable& table, std::vector<const QueryRecord*> recor
     const auto difference =
         compare_answers(record->query.kind, compute_answer(table, record->query), *record->answer);
     if (difference && result.wrong_answer_count++ < kMaxPrintedDifferenceCount) {
-      fmt::println(stderr, "WRONG ANSWER: {} {} at snapshot {}: {}", record->query.kind,
-                   get_query_parameters(record->query, table.get_dataset()),
-                   record->snapshot_timestamp, *difference);
+      fmt::println(stderr, "WRONG ANSWER: {} at snapshot {}: {}: {}", record->query.kind,
+                   record->snapshot_timestamp, format_query(record->query, table.get_dataset()),
+                   *difference);
     }
   }
   table.advance_to(kMaxTimestamp);

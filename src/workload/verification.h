@@ -15,7 +15,8 @@ struct VerificationResult {
   uint64_t wrong_row_count = 0;
 };
 
-/// Checks every snapshot and every kept answer, and prints the first differences. Advances `table`.
+/// Checks the snapshot and any kept answer of each successful query, and prints the first
+/// differences. Advances `table`.
 void verify_queries(ReferenceTable& table, std::vector<const QueryRecord*> records,
                     VerificationResult& result);
 

@@ -1,7 +1,5 @@
 #include "workload/write_load.h"
 
-#include <thread>
-
 #include "workload/sql_writes.h"
 
 namespace nyala::workload {
@@ -13,10 +11,6 @@ constexpr uint64_t kRowsPerSecondPerWriter = 500'000;
 /// A batch costs its writer for each tablet that it touches, and for each server.
 constexpr uint64_t kTabletWritesPerSecondPerWriter = 80'000;
 constexpr size_t kSqlWriterCount = 16;
-
-size_t get_generator_thread_count() {
-  return std::max(1U, std::thread::hardware_concurrency() / 5);
-}
 
 size_t choose_writer_count(const WriteMixOptions& options, size_t tablet_count) {
   if (options.writer_count != 0) return options.writer_count;
@@ -119,7 +113,14 @@ class Writer {
   }
 
   std::vector<Event>& generate_batch() {
-    const uint64_t end_index = (batch_index_ + 1) * options_.batch_row_count;
+    const uint64_t end_index =
+        options_.first_operation_index + (batch_index_ + 1) * options_.batch_row_count;
+    if (end_index > kMaxOperationCount) {
+      context_.stop_run({ErrorCode::kLimitExceeded,
+                         fmt::format("the table has received {} operations: load a new one",
+                                     kMaxOperationCount)});
+    }
+    record_.end_operation_index = end_index;
     raise_atomic(context_.next_shipment_id, generator_.get_next_shipment_id(end_index));
     return record_.batches.emplace_back(generator_.generate_batch(batch_index_));
   }
@@ -143,32 +144,6 @@ class Writer {
 };
 
 }  // namespace
-
-Result<void> load_rows(RunContext& context, uint64_t first_id, uint64_t end_id,
-                       size_t tablet_count) {
-  const uint64_t batch_row_count = std::clamp<uint64_t>(20 * tablet_count, 10'000, 60'000);
-  std::atomic<uint64_t> next_id = first_id;
-  context.run_threads(get_generator_thread_count(), [&](size_t) -> Result<void> {
-    ASSIGN_OR_RETURN(const auto connection, context.connect_client());
-    const auto session = connection.client->create_session();
-    const auto on_result = [&](const WriteResult& result) {
-      if (result.error) return context.stop_run(add_context(*result.error, "load").error());
-      raise_atomic(context.max_commit_timestamp, result.max_commit_timestamp.value);
-      context.acknowledged_row_count += result.outcomes.size();
-    };
-    for (uint64_t id;
-         !context.is_stopped() && (id = next_id.fetch_add(batch_row_count)) < end_id;) {
-      std::vector<Event> events(std::min(batch_row_count, end_id - id));
-      for (Event& event : events) event.shipment_id = id++;
-      const auto batches = make_write_batches(context.dataset, connection.table->schema, events);
-      RETURN_IF_ERROR(
-          connection.client->submit_write(*session, connection.table, batches, {}, on_result));
-    }
-    connection.client->flush_session(*session);
-    return {};
-  });
-  return context.get_status();
-}
 
 std::vector<WriterRecord> run_writers(RunContext& context, const WriteMixOptions& options,
                                       size_t tablet_count, TimeRange time_range) {

@@ -1,4 +1,4 @@
-// The bulk load and the open-loop writers.
+// The open-loop writers.
 #pragma once
 
 #include <deque>
@@ -15,15 +15,8 @@ struct WriterRecord {
   std::vector<LatencySample> latencies;
   /// The commits of a SQL writer that the gateway had to repeat.
   uint64_t aborted_commit_count = 0;
-};
-
-/// Inserts the initial rows with IDs in [first_id, end_id).
-Result<void> load_rows(RunContext& context, uint64_t first_id, uint64_t end_id,
-                       size_t tablet_count);
-
-struct TimeRange {
-  Clock::time_point start;
-  Clock::time_point end;
+  /// One past the last operation of its last batch.
+  uint64_t end_operation_index = 0;
 };
 
 /// Writes the batches that are due in `time_range`, and returns once all are acknowledged. A write

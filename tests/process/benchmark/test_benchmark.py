@@ -28,6 +28,10 @@ SMOKE = ["bench", "--profile", "smoke", "--json", "--duration", "6"]
         ["--fault", "busy-server"],
         ["--fault", "wipe"],
         ["--fault", "kill-all"],
+        ["--fault", "restart-each"],
+        ["--fault", "lose", "--fault-scope", "rack", "--tservers", "6"],
+        ["--stall-fraction", "0.1", "--round-trip-ms", "3", "--fault", "lose"],
+        ["--query-mix", "panels", "--panels", "400", "--query-rate", "200", "--gateways", "2"],
     ],
     ids=" ".join,
 )
@@ -39,6 +43,35 @@ def test_smoke_profile_gives_no_wrong_answer(tmp_path, flags):
     assert report["checks"]["compared_rows"] > 300_000
     assert report["acknowledgements"]["count"] == 300
     assert report.get("aborted_commits") == (0 if "sql" in flags else None)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_round_trip_delays_every_request_to_a_tablet_server(tmp_path):
+    flags = ["--round-trip-ms=40", f"--programs={BUILD_DIRECTORY}/bin", "--interval=2"]
+    report = json.loads(run_nyala(*SMOKE, "--work-dir", tmp_path, *flags).stdout)
+    assert report["queries"]["track"]["p50_ms"] >= 40
+    assert report["acknowledgements"]["p50_ms"] >= 80, "the leader's and the follower's"
+    assert [interval["end_seconds"] for interval in report["timeline"]] == [2, 4, 6]
+    assert [interval["all_queries"]["count"] for interval in report["timeline"]] == [40] * 3
+
+
+def test_overloaded_run_drops_its_late_queries(tmp_path):
+    flags = ["--query-rate=1000", "--connections=1", "--round-trip-ms=10", "--drop-late-queries"]
+    report = json.loads(run_nyala(*SMOKE, "--work-dir", tmp_path, *flags).stdout)
+    assert report["checks"]["dropped_queries"] + report["queries"]["all"]["count"] == 6000
+    assert report["completed_queries_per_second"] <= 100
+
+
+@pytest.mark.parametrize(
+    "kinds", ["distinct:2,join,sort,deep-page", "stalled-client,load,update", "backup"]
+)
+def test_neighbors_complete_their_work_and_are_checked(tmp_path, kinds):
+    flags = ["--neighbor", kinds, "--neighbor-start=1", "--neighbor-rows=20000", "--duration=12"]
+    report = json.loads(run_nyala(*SMOKE[:-2], "--work-dir", tmp_path, *flags).stdout)
+    assert report["passed"]
+    for kind, _, count in (text.partition(":") for text in kinds.split(",")):
+        assert report["neighbors"][kind]["sessions"] == int(count or 1)
+        assert (report["neighbors"][kind]["count"] > 0) == (kind != "stalled-client")
     assert list(tmp_path.iterdir()) == []
 
 
