@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "replication/disk/disk_balancer.h"
+#include "replication/log/follower_lag.h"
 #include "replication/log/log_trimmer.h"
 #include "replication/read/read_coordinator.h"
 
@@ -296,6 +297,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   uint8_t get_peer_write_pressure() const override {
     return context_->transport->get_peer_write_pressure();
   }
+  double get_follower_lag() const override { return follower_lag_.get_max_lag(); }
 
   size_t get_log_memory_bytes() const override {
     return context_->cached_bytes + context_->applying_bytes + context_->wal->get_queued_bytes() +
@@ -508,6 +510,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
           context_->options.on_clock_upper_bound_write);
     }
     log_trimmer_.handle_tick();
+    follower_lag_.observe_replicas(*context_, replicas_);
     copy_source_.handle_tick();
     copy_target_.handle_tick();
     if (context_->tick_count % kTicksPerFailureTimeout == 0) poll_disks();
@@ -586,6 +589,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   /// With the tick at which each left live_replicas_.
   std::vector<std::pair<HostedReplica*, uint64_t>> dropped_replicas_;
   LogTrimmer log_trimmer_;
+  FollowerLagMonitor follower_lag_;
   ReadCoordinator read_coordinator_;
   DiskBalancer disk_balancer_{*context_};
   std::vector<DirectoryName> unused_directories_;

@@ -446,6 +446,9 @@ class ReplicaHost {
   /// Returns the highest that a live peer in one of this server's groups has reported, except for
   /// one slow peer that is left behind.
   virtual uint8_t get_peer_write_pressure() const = 0;
+  /// Returns the bytes of the WAL since the oldest entry that a healthy follower lacks, as a
+  /// fraction of wal_target_bytes. From 1 on, that follower needs a copy if its leader changes.
+  virtual double get_follower_lag() const = 0;
 };
 
 }  // namespace nyala

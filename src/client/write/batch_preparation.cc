@@ -8,13 +8,20 @@ namespace nyala::client_internal {
 Result<std::vector<WriteBatch>> prepare_batches(Context& context, const Table& table,
                                                 std::span<const WriteBatch> batches,
                                                 std::optional<HiddenKeyGenerator> producer_keys) {
+  return prepare_batches(table, batches, context.options.trusts_sql_values, [&] {
+    Environment& environment = context.environment;
+    return producer_keys ? *producer_keys
+                         : HiddenKeyGenerator(environment.draw_secret(),
+                                              environment.get_loop().get_wall_time());
+  });
+}
+
+Result<std::vector<WriteBatch>> prepare_batches(
+    const Table& table, std::span<const WriteBatch> batches, bool trusts_sql_values,
+    absl::FunctionRef<HiddenKeyGenerator()> create_key_generator) {
   std::vector<WriteBatch> prepared;
   if (lacks_hidden_keys(table.schema, batches)) {
-    Environment& environment = context.environment;
-    HiddenKeyGenerator generator =
-        producer_keys
-            ? *producer_keys
-            : HiddenKeyGenerator(environment.draw_secret(), environment.get_loop().get_wall_time());
+    HiddenKeyGenerator generator = create_key_generator();
     prepared.assign_range(batches);
     for (WriteBatch& batch : prepared) {
       if (!lacks_hidden_keys(table.schema, {&batch, 1})) continue;
@@ -23,7 +30,7 @@ Result<std::vector<WriteBatch>> prepare_batches(Context& context, const Table& t
     }
     batches = prepared;
   }
-  if (!context.options.trusts_sql_values) {
+  if (!trusts_sql_values) {
     ASSIGN_OR_RETURN(std::vector<WriteBatch> normalized,
                      normalize_sql_values(table.sql_rules, table.schema, batches));
     if (!normalized.empty()) {

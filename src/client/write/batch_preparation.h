@@ -1,6 +1,8 @@
 // What a client changes in the caller's batches before it encodes them.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <vector>
@@ -18,5 +20,9 @@ struct Context;
 Result<std::vector<WriteBatch>> prepare_batches(
     Context& context, const Table& table, std::span<const WriteBatch> batches,
     std::optional<HiddenKeyGenerator> producer_keys = {});
+/// The same for any thread.
+Result<std::vector<WriteBatch>> prepare_batches(
+    const Table& table, std::span<const WriteBatch> batches, bool trusts_sql_values,
+    absl::FunctionRef<HiddenKeyGenerator()> create_key_generator);
 
 }  // namespace nyala::client_internal

@@ -68,6 +68,12 @@ uint64_t hash_definitions(const Table& table) {
 
 }  // namespace
 
+Result<void> check_definition(const Submission& submission, const TableRoutes& routes) {
+  RETURN_IF_ERROR(submission.definition.check_table(*routes.table));
+  return reject_affected_writes(routes.table->sql_rules, routes.table->schema,
+                                submission.checked_specs);
+}
+
 void set_fingerprints(Submission& submission, bool is_tagged) {
   const Table& table = *submission.routes->table;
   // Hidden keys are numbered in the order of the rows.

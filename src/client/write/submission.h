@@ -102,6 +102,9 @@ struct Submission : std::enable_shared_from_this<Submission> {
   Timer timeout_timer;
 };
 
+/// Rejects a submission whose names, types or SQL rules are not those of `routes`.
+Result<void> check_definition(const Submission& submission, const TableRoutes& routes);
+
 /// Sets both fingerprints of an encoded submission. Submission::fingerprint depends neither on the
 /// division into batches nor on the order of columns. `is_tagged` selects its format.
 void set_fingerprints(Submission& submission, bool is_tagged);

@@ -8,6 +8,7 @@
 #include "client/write/operation_division.h"
 #include "client/write/removed_write_lookup.h"
 #include "client/write/write_features.h"
+#include "common/check.h"
 #include "common/version_gate.h"
 #include "protocol/closed_tablet_error.h"
 #include "protocol/removed_producer_methods.h"
@@ -49,7 +50,7 @@ class Session : public WriteSession {
   }
   ClientId get_client_id() const override { return state_->client_id; }
   size_t get_unfinished_count() const override { return state_->unreported_count; }
-  const SessionState& get_state() const { return *state_; }
+  const std::shared_ptr<SessionState>& get_state() const { return state_; }
 
  private:
   WritePipeline& pipeline_;
@@ -122,12 +123,6 @@ void record_earlier_delivery(PendingWrite& write, const TabletWriteResult& deliv
     }
   }
   result.max_commit_timestamp = std::max(result.max_commit_timestamp, delivery.commit_timestamp);
-}
-
-Result<void> check_definition(const Submission& submission, const TableRoutes& routes) {
-  RETURN_IF_ERROR(submission.definition.check_table(*routes.table));
-  return reject_affected_writes(routes.table->sql_rules, routes.table->schema,
-                                submission.checked_specs);
 }
 
 /// Returns the newest version, unless check_definition rejects it. The tablet then answers the
@@ -246,7 +241,7 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
 
 const SessionState* find_session_state(const WriteSession& session) {
   const auto* pipeline_session = dynamic_cast<const Session*>(&session);
-  return pipeline_session ? &pipeline_session->get_state() : nullptr;
+  return pipeline_session ? pipeline_session->get_state().get() : nullptr;
 }
 
 void WriteList::add_write(PendingWrite& write) {
@@ -336,14 +331,30 @@ Result<OperationId> WritePipeline::submit_write(const std::shared_ptr<SessionSta
   if (!prepared_batches.empty()) batches = prepared_batches;
   RETURN_IF_ERROR(encoder_.encode_batches(batches, context_.options.max_tablet_write_bytes,
                                           *submission, session->is_restartable));
-  if (newest.is_small && !submission->writes.empty()) {
+  return start_submission(session, submission, options.timeout, std::move(on_result));
+}
+
+OperationId WritePipeline::submit_encoded_write(WriteSession& session,
+                                                const std::shared_ptr<Submission>& submission,
+                                                WriteCallback on_result) {
+  const std::shared_ptr<SessionState>& state = dynamic_cast<Session&>(session).get_state();
+  NYALA_CHECK(!state->is_restartable);
+  submission->first_sequence = state->next_sequence;
+  return start_submission(state, submission, std::nullopt, std::move(on_result));
+}
+
+OperationId WritePipeline::start_submission(const std::shared_ptr<SessionState>& session,
+                                            const std::shared_ptr<Submission>& submission,
+                                            std::optional<Duration> timeout,
+                                            WriteCallback on_result) {
+  if (submission->routes->table->is_small && !submission->writes.empty()) {
     context_.router.record_written_bytes(*submission->writes[0].tablet->table,
                                          submission->operations.get_size());
   }
 
   add_submission(session, submission, std::move(on_result));
   submission->timeout_timer.start_timer(
-      options.timeout.value_or(context_.options.default_timeout), [this, &timed_out = *submission] {
+      timeout.value_or(context_.options.default_timeout), [this, &timed_out = *submission] {
         const auto& cause =
             (timed_out.binding ? *timed_out.binding : timed_out).last_transient_error;
         abandon_submission(timed_out, {ErrorCode::kTimedOut,

@@ -100,6 +100,11 @@ class WritePipeline {
   Result<OperationId> submit_write(const std::shared_ptr<SessionState>& session,
                                    const TableHandle& table, std::span<const WriteBatch> batches,
                                    const WriteOptions& options, WriteCallback on_result);
+  /// Sends a submission whose rows the caller has checked and encoded, whatever has_capacity says.
+  /// Requires a session of this pipeline without a caller-supplied client ID.
+  OperationId submit_encoded_write(WriteSession& session,
+                                   const std::shared_ptr<Submission>& submission,
+                                   WriteCallback on_result);
   /// Does nothing unless `id` is an unfinished submission.
   void cancel_submission(OperationId id);
   bool has_capacity() const;
@@ -132,6 +137,9 @@ class WritePipeline {
   };
 
   Result<uint64_t> choose_sequence(const SessionState& session, const WriteOptions& options) const;
+  OperationId start_submission(const std::shared_ptr<SessionState>& session,
+                               const std::shared_ptr<Submission>& submission,
+                               std::optional<Duration> timeout, WriteCallback on_result);
   /// Takes over an encoded submission, whose writes the caller then enqueues.
   void add_submission(const std::shared_ptr<SessionState>& session,
                       const std::shared_ptr<Submission>& submission, WriteCallback on_result);

@@ -2,9 +2,12 @@
 
 #include <arrow/record_batch.h>
 #include <arrow/type.h>
+#include <sys/utsname.h>
 
 #include <filesystem>
+#include <fstream>
 
+#include "client/bulk_writer.h"
 #include "client/master_call.h"
 #include "client/routing/split_routes.h"
 #include "client/write/sql_values.h"
@@ -13,7 +16,6 @@
 #include "interchange/import/duplicate_keys.h"
 #include "interchange/import/import_record.h"
 #include "interchange/import/schema_inference.h"
-#include "interchange/import/sharded_writer.h"
 #include "interchange/table_names.h"
 #include "protocol/catalog_read_methods.h"
 
@@ -289,6 +291,19 @@ Result<std::unique_ptr<ImportRecord>> record_import(BlockingClient& client, Impo
   return *std::move(record);
 }
 
+/// The session fences the delayed writes of this machine's earlier loads of `source_path`.
+std::string make_session_name(const std::string& source_path) {
+  utsname system{};
+  uname(&system);
+  // The sequence numbers come from the monotonic clock, which starts again at each boot.
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  std::error_code ignored_error;
+  return fmt::format(
+      "{}:{}:{}", system.nodename, boot_id,
+      (std::filesystem::current_path(ignored_error) / source_path).lexically_normal().string());
+}
+
 /// The message of an error says whether rows were written.
 Result<void> load_files(BlockingClient& client, const ImportPlan& plan, bool is_atomic,
                         ImportRecord* record, std::string_view retry_advice,
@@ -314,19 +329,24 @@ Result<void> load_files(BlockingClient& client, const ImportPlan& plan, bool is_
 
 Result<uint64_t> load_file(BlockingClient& client, const TableHandle& table, const InputFile& file,
                            const FileConverter& converter, const ProgressObserver& observer) {
-  ShardedWriter writer(client.get_options(), expand_table(client, table, file), file.path);
+  ConnectOptions options = client.get_options();
+  options.client.trusts_sql_values = true;  // FileConverter has normalized them.
+  ASSIGN_OR_RETURN(const auto writer,
+                   BulkWriter::create_writer(std::move(options), expand_table(client, table, file),
+                                             make_session_name(file.path)));
   uint64_t row_count = 0;
-  using Block = std::pair<int64_t, std::vector<ShardedWriter::Submission>>;
-  const auto split_rows = [&](const InputBatch& batch) -> Result<Block> {
+  using Block = std::pair<int64_t, EncodedRows>;
+  const auto encode_rows = [&](const InputBatch& batch) -> Result<Block> {
     ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
-    return Block(batch.rows->num_rows(), writer.split_batches(writes));
+    ASSIGN_OR_RETURN(EncodedRows rows, writer->encode_rows(writes));
+    return Block(batch.rows->num_rows(), std::move(rows));
   };
   const auto submit_rows = [&](Block block) {
     row_count += block.first;
-    return writer.submit_batches(std::move(block.second));
+    return writer->write_rows(std::move(block.second));
   };
-  RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer, split_rows, submit_rows));
-  if (const Result<void> result = writer.finish_writes(); !result)
+  RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer, encode_rows, submit_rows));
+  if (const Result<Timestamp> result = writer->finish_writes(); !result)
     return add_context(result.error(), file.path);
   return row_count;
 }

@@ -17,6 +17,12 @@ constexpr size_t kMaxMergeBacklog = 48;
 constexpr double kMaxIndirectPressure = 0.97;
 /// A throttled tablet may be this far ahead of its rate, which covers a client's retry delay.
 constexpr Duration kMaxTabletBurst = std::chrono::milliseconds(250);
+/// A write of this size for one tablet is part of a load.
+constexpr size_t kMinBulkWriteBytes = 32 << 10;
+/// Between these lags of a follower, the rate of such writes falls from 512 to 5 MB/s.
+constexpr double kMinFollowerLag = 0.125;
+constexpr double kMaxFollowerLag = 0.375;
+constexpr double kMaxFollowerLagPressure = 0.9;
 /// One step changes the admitted rate by about 12%.
 constexpr double kApplyPressureStep = 0.005;
 /// Overdue entries that shrink at least to this share per poll need no help from the throttle.
@@ -80,6 +86,22 @@ Result<void> FlowController::admit_tablet_write(TabletId tablet_id, size_t size_
   next_admission_time =
       std::max(now, next_admission_time) +
       get_admission_interval(size_bytes * throttled_tablets_.size(), merge_pressure);
+  return {};
+}
+
+Result<void> FlowController::admit_bulk_write(size_t size_bytes, double follower_lag,
+                                              MonotonicTime now) {
+  if (size_bytes < kMinBulkWriteBytes || follower_lag < kMinFollowerLag) return {};
+  if (next_bulk_admission_time_ - now > kMaxTabletBurst) {
+    return make_error(ErrorCode::kResourceExhausted,
+                      "large writes exceed the rate of a follower: follower_lag={:.2f}",
+                      follower_lag);
+  }
+  const double excess = (follower_lag - kMinFollowerLag) / (kMaxFollowerLag - kMinFollowerLag);
+  const double pressure =
+      std::lerp(kThrottlePressure, kMaxFollowerLagPressure, std::min(excess, 1.0));
+  next_bulk_admission_time_ =
+      std::max(now, next_bulk_admission_time_) + get_admission_interval(size_bytes, pressure);
   return {};
 }
 

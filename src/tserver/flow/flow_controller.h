@@ -65,6 +65,8 @@ class FlowController {
   /// delaying, because a delay would hold up the later requests for other tablets.
   /// Errors: kResourceExhausted.
   Result<void> admit_tablet_write(TabletId tablet_id, size_t size_bytes, MonotonicTime now);
+  /// Paces the large writes of all tablets by ReplicaHost::get_follower_lag, in the same way.
+  Result<void> admit_bulk_write(size_t size_bytes, double follower_lag, MonotonicTime now);
 
  private:
   struct ThrottledTablet {
@@ -79,6 +81,7 @@ class FlowController {
   double apply_pressure_ = 0;
   uint64_t overdue_entry_count_ = 0;
   MonotonicTime next_admission_time_;
+  MonotonicTime next_bulk_admission_time_;
 };
 
 }  // namespace nyala

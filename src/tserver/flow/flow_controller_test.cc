@@ -95,6 +95,17 @@ TEST(FlowController, slows_only_the_tablet_with_a_merge_backlog_and_does_not_sto
   EXPECT_EQ(controller.get_reported_percent({}), 0);
 }
 
+TEST(FlowController, slows_only_large_writes_for_a_lagging_follower_and_does_not_stop_them) {
+  FlowController controller;
+  size_t admitted_bytes = 0;
+  for (MonotonicTime now; now < MonotonicTime(10s); now += 1ms) {
+    ASSERT_TRUE(controller.admit_bulk_write(20'000, 1, now));
+    if (controller.admit_bulk_write(100'000, 1, now)) admitted_bytes += 100'000;
+  }
+  EXPECT_NEAR(static_cast<double>(admitted_bytes), 52e6, 2e6);
+  EXPECT_TRUE(controller.admit_bulk_write(100'000, 0.1, MonotonicTime(10s)));
+}
+
 TEST(FlowController, does_not_slow_writers_while_a_server_catches_up) {
   FlowController controller;
   for (uint64_t entry_count = 10'000'000; entry_count > 0; entry_count -= 100'000) {

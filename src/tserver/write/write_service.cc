@@ -253,8 +253,11 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
             "required_bytes={}",
             tablet.get_tablet_id(), required_disk_bytes);
       }
-      RETURN_IF_ERROR(flow_.admit_tablet_write(
-          tablet.get_tablet_id(), write.get_operations(index).size(), write.admission_time));
+      const size_t size_bytes = write.get_operations(index).size();
+      RETURN_IF_ERROR(
+          flow_.admit_tablet_write(tablet.get_tablet_id(), size_bytes, write.admission_time));
+      RETURN_IF_ERROR(
+          flow_.admit_bulk_write(size_bytes, host_.get_follower_lag(), write.admission_time));
       return payloads.make_payload(index, *tablet.get_descriptor());
     };
     batch.propose_command(write.get_tablet_id(index), make_payload,
