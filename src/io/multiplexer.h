@@ -30,17 +30,10 @@ struct MultiplexedChannel;
 /// A call that a multiplexer has received. Once it is not pending, its methods do nothing.
 class MultiplexedCall {
  public:
-  static constexpr Duration kMaxResponseDelay = std::chrono::milliseconds(3);
-
   /// False after the response, a cancellation or the caller's disconnection.
   bool is_pending() const { return channel_ != nullptr; }
-  /// Lets a small response wait for up to kMaxResponseDelay, until the caller has no other such
-  /// call pending. A fan-out then wakes its caller once. Requires that the call is pending.
-  void allow_response_delay();
   /// `server_cluster_id` is 0 if it is unknown.
-  void send_response(std::string_view response, uint64_t server_cluster_id);
-  /// The same without a copy, and without a delay.
-  void send_shared_response(const SharedBytes& response, uint64_t server_cluster_id);
+  void send_response(const SharedBytes& response, uint64_t server_cluster_id);
   void send_error(const Error& error);
   /// Closes the caller's connection to the server with `error`, or with kConnectionLost if another
   /// of its calls was forwarded with a different connection_number.
@@ -65,7 +58,6 @@ class MultiplexedCall {
 
   MultiplexedChannel* channel_ = nullptr;
   uint64_t call_id_ = 0;
-  bool allows_delay_ = false;
 };
 
 /// Trusts its callers, so it must listen where only they can connect.

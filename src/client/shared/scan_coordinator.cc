@@ -133,13 +133,13 @@ void ScanCoordinator::send_rows(CallHandle call, ForwardedScanResponse response,
   Environment& environment = get_context().environment;
   const uint64_t cluster_id = *get_context().options.cluster_pin;
   if (get_size_bytes(rows) <= kMaxInlineResultBytes)
-    return call->send_shared_response(encode_response(std::move(response), rows), cluster_id);
+    return call->send_response(encode_response(std::move(response), rows), cluster_id);
   environment.get_executor().submit_task(
       TaskPriority::kShortScan, [&loop = environment.get_loop(), call = std::move(call), cluster_id,
                                  response = std::move(response), rows = std::move(rows)] mutable {
         loop.post_task([call = std::move(call), cluster_id,
                         encoded = encode_response(std::move(response), rows)] {
-          call->send_shared_response(encoded, cluster_id);
+          call->send_response(encoded, cluster_id);
         });
       });
 }
@@ -148,7 +148,7 @@ void ScanCoordinator::send_status(MultiplexedCall& call, ForwardedScanStatus sta
                                   const Table* table) {
   ForwardedScanResponse response{.status = status};
   if (table != nullptr) response.table = EncodedTable::encode_fields(*table);
-  call.send_response(encode_message(response), *get_context().options.cluster_pin);
+  call.send_response(SharedBytes(encode_message(response)), *get_context().options.cluster_pin);
 }
 
 }  // namespace nyala::client_internal

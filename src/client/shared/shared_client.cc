@@ -88,10 +88,6 @@ class SharedClient::Impl {
     } else if (call->method == kPingMethod) {
       share_ping(servers_.get_server(call->address), call);
     } else {
-      // A scan needs the responses of all of its servers.
-      if (call->method == kScanMethod || call->method == kReadChunkMethod) {
-        call->allow_response_delay();
-      }
       schedule_call(servers_.get_server(call->address), call);
     }
   }
@@ -104,8 +100,7 @@ class SharedClient::Impl {
   }
 
   void send_result(MultiplexedCall& call, const Result<SharedBytes>& result) const {
-    result ? call.send_response(result->get_view(), *cluster_pin_)
-           : call.send_error(result.error());
+    result ? call.send_response(*result, *cluster_pin_) : call.send_error(result.error());
   }
 
   void fetch_timestamp(const CallHandle& call) {
@@ -152,7 +147,8 @@ class SharedClient::Impl {
     // This updates the condition, and closes the connection after a long silence.
     servers_.check_server(server);
     if (servers_.has_recent_response(server)) {
-      return call->send_response(encode_condition(servers_.get_condition(server)), *cluster_pin_);
+      return call->send_response(SharedBytes(encode_condition(servers_.get_condition(server))),
+                                 *cluster_pin_);
     }
     std::vector<CallHandle>& pings = get_queue(server).pings;
     pings.push_back(call);

@@ -11,52 +11,11 @@
 namespace nyala {
 namespace {
 
-/// Decoding more than this takes longer than a wakeup, so it should overlap with the other calls.
-constexpr size_t kMaxDelayedBytes = 32 << 10;
-
-struct DelayedResponse {
-  uint64_t channel_id = 0;
-  FrameHeader header;
-  std::string body;
-};
+/// Copying a smaller response lets it share a buffer with other frames.
+constexpr size_t kMinSharedResponseBytes = 64 << 10;
 
 struct Caller {
-  explicit Caller(EventLoop& loop) : loop(loop) {}
-  Caller(const Caller&) = delete;
-  ~Caller();
-
-  /// Sends the delayed responses first, so that all frames keep their order.
-  Connection& flush_link() {
-    if (delayed_responses.empty()) return *link;
-    loop.cancel_timer(delay_timer);
-    for (const auto& [channel_id, header, body] : delayed_responses) {
-      send_channel_frame(*link, channel_id, header, body);
-    }
-    delayed_responses.clear();
-    delayed_bytes = 0;
-    return *link;
-  }
-
-  void send_response(uint64_t channel_id, FrameHeader header, std::string_view body,
-                     bool allows_delay) {
-    if (!allows_delay || delayable_call_count == 1 ||
-        delayed_bytes + body.size() > kMaxDelayedBytes) {
-      return send_channel_frame(flush_link(), channel_id, header, body);
-    }
-    if (delayed_responses.empty()) {
-      delay_timer = loop.start_timer(MultiplexedCall::kMaxResponseDelay, [this] { flush_link(); });
-    }
-    delayed_responses.push_back({channel_id, header, std::string(body)});
-    delayed_bytes += body.size();
-  }
-
-  EventLoop& loop;
   std::unique_ptr<Connection> link;
-  /// The pending calls with allow_response_delay.
-  size_t delayable_call_count = 0;
-  std::vector<DelayedResponse> delayed_responses;
-  size_t delayed_bytes = 0;
-  TimerId delay_timer;
   /// Their destruction uses the other members.
   absl::btree_map<uint64_t, std::unique_ptr<MultiplexedChannel>> channels;
 };
@@ -80,18 +39,12 @@ struct MultiplexedChannel {
     auto node = calls.extract(call_id);
     if (node.empty()) return nullptr;
     node.mapped()->channel_ = nullptr;
-    if (node.mapped()->allows_delay_ && --caller.delayable_call_count == 0) caller.flush_link();
     return std::move(node.mapped());
   }
 
   void cancel_call(uint64_t call_id) {
     const std::shared_ptr<MultiplexedCall> call = remove_call(call_id);
     if (call && call->on_cancel) std::exchange(call->on_cancel, nullptr)();
-  }
-
-  FrameHeader make_header(uint64_t call_id, uint64_t server_cluster_id) const {
-    return {
-        FrameKind::kResponse, 0, call_id, 0, server_cluster_id, version_gate.get_cluster_version()};
   }
 
   Caller& caller;
@@ -102,34 +55,21 @@ struct MultiplexedChannel {
   absl::btree_map<uint64_t, std::shared_ptr<MultiplexedCall>> calls;
 };
 
-Caller::~Caller() {
-  loop.cancel_timer(delay_timer);
-  delayed_responses.clear();
-}
-
-void MultiplexedCall::allow_response_delay() {
-  if (!std::exchange(allows_delay_, true)) ++channel_->caller.delayable_call_count;
-}
-
-void MultiplexedCall::send_response(std::string_view response, uint64_t server_cluster_id) {
-  if (!is_pending()) return;
-  channel_->caller.send_response(channel_->id, channel_->make_header(call_id_, server_cluster_id),
-                                 response, allows_delay_);
-  channel_->remove_call(call_id_);
-}
-
-void MultiplexedCall::send_shared_response(const SharedBytes& response,
-                                           uint64_t server_cluster_id) {
+void MultiplexedCall::send_response(const SharedBytes& response, uint64_t server_cluster_id) {
   if (!is_pending()) return;
   const ChannelFrameHeaders headers(channel_->id,
-                                    channel_->make_header(call_id_, server_cluster_id));
-  channel_->caller.flush_link().send_shared_frame(headers.get_bytes(), response);
+                                    {FrameKind::kResponse, 0, call_id_, 0, server_cluster_id,
+                                     channel_->version_gate.get_cluster_version()});
+  Connection& link = *channel_->caller.link;
+  response.get_size() >= kMinSharedResponseBytes
+      ? link.send_shared_frame(headers.get_bytes(), response)
+      : link.send_frame(headers.get_bytes(), response.get_view());
   channel_->remove_call(call_id_);
 }
 
 void MultiplexedCall::send_error(const Error& error) {
   if (!is_pending()) return;
-  send_channel_frame(channel_->caller.flush_link(), channel_->id, {FrameKind::kError, 0, call_id_},
+  send_channel_frame(*channel_->caller.link, channel_->id, {FrameKind::kError, 0, call_id_},
                      static_cast<char>(error.code) + error.message);
   channel_->remove_call(call_id_);
 }
@@ -143,7 +83,7 @@ void MultiplexedCall::fail_connection(Error error) {
   }
   Caller& caller = channel_->caller;
   const uint64_t channel_id = channel_->id;
-  send_channel_event(caller.flush_link(), {ChannelEvent::kClose, channel_id},
+  send_channel_event(*caller.link, {ChannelEvent::kClose, channel_id},
                      static_cast<char>(error.code) + error.message);
   caller.channels.erase(channel_id);
 }
@@ -156,7 +96,7 @@ class RpcMultiplexer::Impl {
   Result<void> start_listening(const Address& address) {
     const auto on_accept = [this](std::unique_ptr<Connection> link) {
       const uint64_t caller_id = ++last_id_;
-      Caller& caller = callers_.try_emplace(caller_id, environment_.get_loop()).first->second;
+      Caller& caller = callers_[caller_id];
       caller.link = std::move(link);
       return ConnectionCallbacks{
           .on_frame =
