@@ -57,10 +57,11 @@ class BlockingClient::Impl {
   bool run_loop(const std::function<bool()>& is_done, bool is_interruptible) {
     const bool polls_interrupts = is_interruptible && options_.is_interrupted;
     bool has_finished = false;
+    const MonotonicTime start_time = environment_->get_loop().get_monotonic_time();
     do {
       // is_interrupted may have made a call, which ended by suspending the time.
       get_context().scheduler.resume_time();
-      has_finished = polls_interrupts ? run_until_poll(is_done)
+      has_finished = polls_interrupts ? run_until_poll(is_done, start_time)
                                       : environment_->get_loop().run_until(is_done, 1h);
     } while (!has_finished && !(polls_interrupts && options_.is_interrupted()));
     get_context().scheduler.suspend_time();
@@ -109,13 +110,18 @@ class BlockingClient::Impl {
     run_loop([&] { return has_polled; }, false);
   }
 
-  /// Returns is_done(). With a shared client, a poll shares the wakeup of a tick if there is one.
-  bool run_until_poll(const std::function<bool()>& is_done) {
+  /// Returns is_done(). With a shared client, a poll shares the wakeup of a tick if there is one,
+  /// and the interval grows with the wait since `start_time`.
+  bool run_until_poll(const std::function<bool()>& is_done, MonotonicTime start_time) {
     EventLoop& loop = environment_->get_loop();
     if (!options_.client.shared_client) return loop.run_until(is_done, kInterruptInterval);
-    const MonotonicTime poll_time = loop.get_monotonic_time() + kInterruptInterval;
+    const MonotonicTime now = loop.get_monotonic_time();
+    const MonotonicTime poll_time = now + kInterruptInterval;
+    const Duration interval =
+        std::max(get_context().scheduler.get_tick_interval(),
+                 std::min(now - start_time, client_internal::Scheduler::kMaxTickInterval));
     loop.run_until([&] { return is_done() || loop.get_monotonic_time() >= poll_time; },
-                   get_context().scheduler.get_tick_interval() + kInterruptInterval);
+                   interval + kInterruptInterval);
     return is_done();
   }
 

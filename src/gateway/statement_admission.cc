@@ -8,6 +8,7 @@
 #include "gateway/shared_state.h"
 
 extern "C" {
+#include <access/transam.h>
 #include <storage/ipc.h>
 #include <storage/latch.h>
 #include <storage/proc.h>
@@ -26,6 +27,12 @@ constexpr auto kExpiryCheckInterval = 10ms;
 /// A waiter's timeout grows with its position, which bounds the wakeups of all waiters together.
 constexpr auto kTimeoutPerPosition = 1ms;
 constexpr std::chrono::milliseconds kMaxWaitTimeout = 1s;
+/// A query that waits this long is rejected.
+constexpr auto kMaxQueryWait = 200ms;
+/// For this long after a rejection, a query is rejected at once unless the releases of one window
+/// would admit it. So the excess holds no connection, and the admitted queries wait less.
+constexpr auto kOverloadDuration = 1s;
+constexpr auto kRateWindow = 50ms;
 constexpr uint32_t kWaitClassMask = 0xFF00'0000;
 
 AdmissionState& get_state() { return get_shared_state().admission; }
@@ -68,12 +75,72 @@ int64_t get_position(uint64_t ticket) {
 
 void cancel_wait(int, Datum) { release_ticket(); }
 
-void wait_for_slot(uint64_t ticket) {
+/// An operator's queries of the system views must also run under overload.
+bool reads_user_relation(const List* range_table) {
+  foreach_node(RangeTblEntry, entry, range_table) {
+    if (entry->relid >= FirstNormalObjectId ||
+        (entry->subquery != nullptr && reads_user_relation(entry->subquery->rtable)) ||
+        entry->rtekind == RTE_CTE) {
+      return true;
+    }
+  }
+  return false;
+}
+
+/// Rejecting any other statement would lose work, or leave its client unsure of its effects.
+bool is_rejectable(const Node* query) {
+  if (query == nullptr || IsTransactionBlock()) return false;
+  const auto is_read = [](const auto* statement) {
+    return statement->commandType == CMD_SELECT && !statement->hasModifyingCTE &&
+           reads_user_relation(statement->rtable);
+  };
+  return IsA(query, Query) ? is_read(reinterpret_cast<const Query*>(query))
+                           : is_read(reinterpret_cast<const PlannedStmt*>(query));
+}
+
+[[noreturn]] void reject_query() {
+  get_state().last_rejection_time = Clock::now();
+  ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_RESOURCES),
+          errmsg("the gateway is overloaded: %d statements are running and others are waiting",
+                 get_settings().max_active_statements),
+          errhint("Retry after a random delay."));
+}
+
+int64_t measure_releases_per_window(Clock::time_point now) {
+  AdmissionState& state = get_state();
+  Clock::time_point start_time = state.window_start_time;
+  if (now - start_time >= kRateWindow &&
+      state.window_start_time.compare_exchange_strong(start_time, now)) {
+    const uint64_t release_count = state.release_count;
+    const auto new_count =
+        static_cast<double>(release_count - state.window_start_count.exchange(release_count));
+    state.releases_per_window = static_cast<int64_t>(new_count * kRateWindow / (now - start_time));
+  }
+  return state.releases_per_window;
+}
+
+/// True if a query that arrives now would probably wait for longer than kRateWindow, under an
+/// overload that has lasted.
+bool is_queue_full() {
+  const int64_t position = get_position(get_state().next_ticket);
+  if (position <= 0) return false;
+  const Clock::time_point now = Clock::now();
+  // One query always waits, because only waiters release the expired slots.
+  return position > std::max<int64_t>(measure_releases_per_window(now), 1) &&
+         now - get_state().last_rejection_time.load() < kOverloadDuration;
+}
+
+void wait_for_slot(uint64_t ticket, bool may_reject) {
   AdmissionState& state = get_state();
   state.waiters[ticket % state.waiters.size()] = MyProcNumber;
   const Clock::time_point start_time = Clock::now();
   for (int64_t position; (position = get_position(ticket)) > 0;) {
-    const std::chrono::milliseconds timeout = kExpiryCheckInterval + position * kTimeoutPerPosition;
+    std::chrono::milliseconds timeout = kExpiryCheckInterval + position * kTimeoutPerPosition;
+    if (may_reject) {
+      const auto remaining = start_time + kMaxQueryWait - Clock::now();
+      if (remaining <= 0s) reject_query();
+      timeout = std::min(timeout, std::chrono::ceil<std::chrono::milliseconds>(remaining));
+    }
     const int events = WaitLatch(MyLatch, WL_LATCH_SET | WL_TIMEOUT | WL_EXIT_ON_PM_DEATH,
                                  std::min(timeout, kMaxWaitTimeout).count(), state.wait_event);
     ResetLatch(MyLatch);
@@ -85,18 +152,19 @@ void wait_for_slot(uint64_t ticket) {
 
 }  // namespace
 
-void acquire_statement_slot() {
+void acquire_statement_slot(const Node* query) {
   AdmissionState& state = get_state();
   if (MyProcPort == nullptr || std::cmp_greater_equal(MyProcNumber, state.start_times.size()) ||
       std::exchange(get_session_context().is_admitted, true)) {
     return;
   }
   if (state.wait_event == 0) state.wait_event = WaitEventExtensionNew("NyalaAdmission");
+  if (is_queue_full() && is_rejectable(query)) reject_query();
   const uint64_t ticket = state.next_ticket++;
   get_session_context().admission_wait = {};
   if (get_position(ticket) > 0) {
     PG_ENSURE_ERROR_CLEANUP(cancel_wait, 0);
-    wait_for_slot(ticket);
+    wait_for_slot(ticket, is_rejectable(query));
     PG_END_ENSURE_ERROR_CLEANUP(cancel_wait, 0);
   }
   // An earlier session with this number may have exited with its slot.

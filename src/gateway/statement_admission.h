@@ -8,6 +8,8 @@
 #include <chrono>
 #include <cstdint>
 
+#include "gateway/postgres.h"
+
 namespace nyala {
 
 /// A ticket semaphore in shared memory. Ticket T has a slot once T < release_count + the limit.
@@ -22,6 +24,12 @@ struct AdmissionState {
   /// Counts each ticket once: at its release, its expiry or the cancellation of its wait.
   std::atomic<uint64_t> release_count;
   std::atomic<TimePoint> next_expiry_check_time;
+  std::atomic<TimePoint> last_rejection_time;
+  /// These three give the recent rate of releases: the start of the current window, release_count
+  /// at that time, and the releases that the previous window's rate gives for one of normal length.
+  std::atomic<TimePoint> window_start_time;
+  std::atomic<uint64_t> window_start_count;
+  std::atomic<int64_t> releases_per_window;
   /// The ProcNumber of each waiting ticket, modulo the size.
   std::array<std::atomic<int>, kMaxSessionCount> waiters;
   /// By ProcNumber: since when it has a slot, or the clock's epoch.
@@ -29,8 +37,9 @@ struct AdmissionState {
 };
 
 /// Waits for a slot, unless the session has had one since its last call of release_statement_slot.
-/// A cancellation ends the wait with its error.
-void acquire_statement_slot();
+/// A cancellation ends the wait with its error. `query` is the session's Query or PlannedStmt, or
+/// null. If it only reads tables, outside a transaction block, a long wait gives SQLSTATE 53000.
+void acquire_statement_slot(const Node* query);
 /// Raises no error.
 void release_statement_slot();
 

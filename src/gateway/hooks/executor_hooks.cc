@@ -26,7 +26,7 @@ void start_in_postgres(const ExecutorStartCall& call) {
 }
 
 void dispatch_executor_start(QueryDesc* query, int flags) {
-  admit_statement();
+  admit_statement(query->plannedstmt);
   // The earlier statements of a pipeline precede every step.
   run_steps<resolve_before_start, run_in_nested_context,
             // A cached plan is valid for the invalidations so far, and the next step processes

@@ -40,7 +40,7 @@ namespace {
 
 /// The steps change different nodes, so their order does not matter.
 void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
-  admit_statement();
+  admit_statement(query);
   assign_range_parameter_types(state, query);
   add_change_dependencies(query);
   previous_hook<post_parse_analyze_hook>(state, query, jumble_state);
@@ -63,7 +63,7 @@ PlannedStmt* plan_in_postgres(const PlannerCall& call) {
 PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor_options,
                               ParamListInfo parameters) {
   const PlannerCall call{query, query_string, cursor_options, parameters};
-  admit_statement();
+  admit_statement(query);
   return run_steps<
       // The earlier statements of a pipeline precede every step.
       resolve_before_planning,

@@ -61,6 +61,39 @@ def test_the_limit_holds_after_errors_timeouts_and_exits(limited_cluster):
     check_statements_take_turns(limited_cluster)
 
 
+def test_a_read_is_rejected_where_other_statements_wait(limited_cluster):
+    is_stopped = threading.Event()
+
+    def occupy_slot():
+        with limited_cluster.open_connection(options="-c statement_timeout=2s") as session:
+            while not is_stopped.is_set():
+                with pytest.raises(psycopg.errors.QueryCanceled):
+                    session.execute(BUSY_LOOP)
+
+    def is_read_rejected(session):
+        try:
+            session.execute("SELECT count(*) FROM events")
+        except psycopg.errors.InsufficientResources as error:
+            return "the gateway is overloaded" in str(error)
+        return False
+
+    with limited_cluster.open_connection() as session, ThreadPoolExecutor(4) as pool:
+        session.execute("CREATE TABLE events (id int PRIMARY KEY)")
+        futures = [pool.submit(occupy_slot) for _ in range(4)]
+        try:
+            wait_until(lambda: is_read_rejected(session))
+            session.execute("INSERT INTO events VALUES (1)")
+            assert session.execute("SELECT count(*) > 0 FROM pg_stat_activity").fetchone()[0]
+            with session.transaction():
+                assert session.execute("SELECT count(*) FROM events").fetchone() == (1,)
+        finally:
+            is_stopped.set()
+        for future in futures:
+            future.result()
+        assert session.execute("SELECT count(*) FROM events").fetchone() == (1,)
+    check_statements_take_turns(limited_cluster)
+
+
 @pytest.mark.parametrize(
     "statement", [BUSY_LOOP, "SELECT pg_sleep(600)", "SELECT pg_advisory_lock(1)"]
 )

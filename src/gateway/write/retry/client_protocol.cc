@@ -192,12 +192,12 @@ void record_commit_start() {
       replies.buffered_completion_bytes != 0 && debug_query_string == nullptr;
 }
 
-void admit_statement() {
+void admit_statement(const void* query) {
   // A later statement of the request may follow one that has committed.
   if (!std::exchange(get_replies().is_request_admitted, true)) reject_work_during_drain();
   intercept_replies();
   start_statement_timer();
-  acquire_statement_slot();
+  acquire_statement_slot(static_cast<const Node*>(query));
 }
 
 // Some drivers send Flush or Close between Execute and Sync. PostgreSQL can peek at only one byte,

@@ -16,8 +16,9 @@ namespace nyala {
 /// to a statement.
 void record_commit_start();
 /// Call it before a statement runs. Intercepts the replies, and acquires the session's statement
-/// slot until the next ReadyForQuery. Does nothing without a client.
-void admit_statement();
+/// slot until the next ReadyForQuery. Does nothing without a client. See acquire_statement_slot for
+/// `query`.
+void admit_statement(const void* query = nullptr);
 
 /// True if the next message other than Flush and Close is Sync, which ends the transaction. Call it
 /// during Execute. It waits for that message, because the client gets no reply before it sends one.
