@@ -5,7 +5,7 @@
 
 namespace nyala::workload {
 
-/// One of several equal shares of the shipments [0, row_count).
+/// One of several interleaved shares of the shipments [0, row_count).
 struct LoadPart {
   uint64_t row_count = 0;
   size_t index = 0;
