@@ -67,8 +67,9 @@ std::string run_scan(const ShipmentStores& server, const std::shared_ptr<const C
   for (const auto& store : server.stores) {
     directories.push_back(check_ok(store->open_snapshot(timestamp))->open_directory({}));
   }
-  if (copies != nullptr) copies->substitute_blocks({}, *plan, directories);
-  BlockScan scan(plan, std::move(directories), {});
+  std::optional<exec::BlockSelection> selection;
+  if (copies != nullptr) selection = copies->substitute_blocks({}, *plan, directories).selection;
+  BlockScan scan(plan, std::move(directories), {.selection = selection ? &*selection : nullptr});
   ScanExecutor executor(plan);
   for (BlockScan::Worker worker(scan); !check_ok(worker.run_step(executor, 32));) continue;
   return executor.take_partial_result();

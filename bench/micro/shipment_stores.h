@@ -11,6 +11,7 @@
 #include <set>
 
 #include "common/check.h"
+#include "common/version_gate.h"
 #include "exec/expression_builder.h"
 #include "exec/scan_executor.h"
 #include "exec/scan_merger.h"
@@ -77,6 +78,7 @@ class ShipmentStores {
                    fmt::format("nyala-stores-{}", getpid())),
         environment_(check_ok(create_real_environment({}))),
         context(StorageContext::create_context(*environment_, options)) {
+    environment_->get_version_gate().observe_cluster_version(kSupportedVersions.newest);
     for (const workload::ColumnDefinition& column : workload::get_shipment_columns()) {
       const ColumnId id{static_cast<uint32_t>(schema.columns.size() + 1)};
       schema.columns.push_back({id, std::string(column.name), column.type, id != ColumnId{1}});

@@ -2,12 +2,13 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstdint>
 #include <memory>
 #include <span>
+#include <vector>
 
 #include "exec/block_cursor.h"
+#include "exec/index_matches.h"
 
 namespace nyala {
 
@@ -20,8 +21,13 @@ struct BlockRange {
   uint32_t end_block = 0;
 };
 
-/// By block index within a rowset.
-using BlockSet = std::bitset<128>;
+inline BlockRange get_block_range(IndexedRow position) {
+  return {position.rowset_index, position.block_index, position.block_index + 1U};
+}
+
+struct ColumnBatch;
+
+enum class IndexAccess : uint8_t { kCachedOnly, kMayBlock };
 
 /// Unique in the process. Under one ID, a block index always denotes the same block, and a column
 /// ID the same type and default value.
@@ -44,7 +50,8 @@ struct BlockVersion {
   uint32_t row_count = 0;
 };
 
-/// The blocks of a tablet at one snapshot. Thread-safe. Only find_indexed_blocks reads files.
+/// The blocks of a tablet at one snapshot. Thread-safe. Only searches of indexes and copy_rows read
+/// files.
 class BlockDirectory {
  public:
   /// Holds the bytes of the bounds of a kBytes column.
@@ -65,14 +72,44 @@ class BlockDirectory {
   virtual void read_versions(BlockRange range, std::span<const ColumnId> columns,
                              std::span<BlockVersion> versions) const = 0;
   virtual bool is_indexed(ColumnId /*column*/) const { return false; }
-  /// Returns a superset of the blocks in which an indexed `column` has a value with one of the
-  /// sorted `hashes`, which come from hash_indexed_value. An unreadable index gives all blocks.
-  virtual BlockSet find_indexed_blocks(uint32_t /*rowset_index*/, ColumnId /*column*/,
-                                       std::span<const uint32_t> /*hashes*/) const {
-    return ~BlockSet();
+  /// Sets `matches` for the values of an indexed `column` that have one of the sorted `hashes`,
+  /// which come from hash_indexed_value. An unreadable index gives all blocks. So does one that
+  /// needs a file despite kCachedOnly, and only then is the result false.
+  virtual bool search_index(uint32_t /*rowset_index*/, ColumnId /*column*/,
+                            std::span<const uint32_t> /*hashes*/, IndexAccess /*access*/,
+                            IndexMatches& matches) const {
+    matches.assign_blocks(~BlockSet());
+    return true;
   }
-  /// A hint that find_indexed_blocks follows for all rowsets. It reads no file.
-  virtual void prefetch_index(ColumnId /*column*/, uint32_t /*hash*/) const {}
+  /// Returns the blocks of the matches of search_index.
+  BlockSet find_indexed_blocks(uint32_t rowset_index, ColumnId column,
+                               std::span<const uint32_t> hashes) const {
+    IndexMatches matches;
+    search_index(rowset_index, column, hashes, IndexAccess::kMayBlock, matches);
+    return matches.get_all_blocks();
+  }
+  /// A hint that search_index follows for the rowsets of `ranges`.
+  virtual void prefetch_index(std::span<const BlockRange> /*ranges*/, ColumnId /*column*/,
+                              std::span<const uint32_t> /*hashes*/) const {}
+
+  /// Appends `columns` of the visible ones of the sorted `rows` to `batch`. It may skip a block
+  /// whose cells are not in memory as they are at the snapshot, or that would make `batch` large,
+  /// and appends that to `skipped_blocks`.
+  virtual void copy_rows(std::span<const IndexedRow> rows, std::span<const ColumnId> /*columns*/,
+                         ColumnBatch& /*batch*/, std::vector<BlockRange>& skipped_blocks) const {
+    for (size_t index = 0; index < rows.size(); ++index) {
+      if (index == 0 || !rows[index].is_in_block_of(rows[index - 1])) {
+        skipped_blocks.push_back(get_block_range(rows[index]));
+      }
+    }
+  }
+  /// A hint that copy_rows follows. It reaches a cell through a chain of dependent loads, of which
+  /// this prefetches number `depth`, below kRowDepthCount. Call it for all directories at depth 0,
+  /// then at depth 1 and so on, so that their cache misses overlap.
+  virtual void prefetch_rows(size_t /*depth*/, std::span<const IndexedRow> /*rows*/,
+                             std::span<const ColumnId> /*columns*/) const {}
+  static constexpr size_t kRowDepthCount = 4;
+
   /// If `reads_all_keys`, the cursor ignores the selection's keys. It must not outlive this object.
   virtual std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const = 0;
 };

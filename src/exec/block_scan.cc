@@ -14,6 +14,10 @@ using namespace exec;
 constexpr uint32_t kMaxBuildBlockCount = 16;
 /// To open a cursor, or to start a merge.
 constexpr uint64_t kTaskCost = 512;
+/// To copy the cells of one row.
+constexpr uint64_t kGatheredRowCost = 256;
+/// A task gathers this many rows instead of reading one block.
+constexpr size_t kGatheredRowsPerBlock = 8;
 constexpr uint64_t kMergedBytesPerCost = 4;
 /// An entry is large enough once it has this many rows per byte of its result. Merging it then
 /// takes a small part of the time to scan it.
@@ -73,12 +77,13 @@ uint32_t choose_task_block_count(std::span<const SelectedRange> ranges,
 BlockScan::BlockScan(std::shared_ptr<const CompiledPlan> plan, DirectoryList directories,
                      const BlockScanOptions& options)
     : plan_(std::move(plan)), directories_(std::move(directories)), cache_(options.cache) {
-  std::vector<SelectedRange> ranges;
-  RangePruner pruner(*plan_);
-  for (uint32_t index = 0; index < directories_.size(); ++index) {
-    if (directories_[index] != nullptr) pruner.select_ranges(*directories_[index], index, ranges);
-  }
-  counters_.pruned_block_count = pruner.get_pruned_block_count();
+  const BlockSelection own_selection =
+      options.selection == nullptr ? select_blocks(*plan_, directories_) : BlockSelection();
+  const BlockSelection& selection =
+      options.selection == nullptr ? own_selection : *options.selection;
+  const std::vector<SelectedRange>& ranges = selection.ranges;
+  counters_.pruned_block_count = selection.pruned_block_count;
+  add_gather_tasks(selection, options.max_task_block_count);
   if (std::optional<CacheMatch> match = match_cache(ranges, options)) {
     add_cache_tasks(*std::move(match), options);
   } else {
@@ -95,6 +100,8 @@ BlockScan::~BlockScan() {
 std::optional<CacheMatch> BlockScan::match_cache(std::span<const SelectedRange> ranges,
                                                  const BlockScanOptions& options) {
   const ScanPlan& source = plan_->source;
+  // An entry may cover the blocks of gathered rows.
+  if (gatherer_) return std::nullopt;
   if (cache_ == nullptr || ranges.empty() || !source.is_aggregation || !source.allows_scan_cache ||
       source.keys || source.limit == 0U || plan_->conjuncts.size() > kMaxConjunctCount) {
     return std::nullopt;
@@ -156,6 +163,18 @@ void BlockScan::add_cache_tasks(CacheMatch match, const BlockScanOptions& option
   for (const SelectedRange& range : scanned_ranges) add_scan_tasks(range, task_block_count);
 }
 
+void BlockScan::add_gather_tasks(const BlockSelection& selection, uint32_t max_block_count) {
+  if (selection.rows.empty()) return;
+  const RowGatherer& gatherer = gatherer_.emplace(*plan_, directories_, selection);
+  for (size_t row = 0; row < selection.rows.size();) {
+    const size_t end_row = gatherer.find_block_end(row + max_block_count * kGatheredRowsPerBlock);
+    tasks_.push_back({.kind = Task::Kind::kGather,
+                      .first_row = static_cast<uint32_t>(row),
+                      .row_count = static_cast<uint32_t>(end_row - row)});
+    row = end_row;
+  }
+}
+
 void BlockScan::add_scan_tasks(const SelectedRange& range, uint32_t max_block_count) {
   for (uint32_t block = range.blocks.first_block; block < range.blocks.end_block;) {
     const auto can_extend = [&](const Task& task) {
@@ -190,7 +209,8 @@ void BlockScan::order_tasks(bool is_descending) {
   for (Task& task : tasks_) {
     total_cost += task.entry != nullptr
                       ? estimate_merge_cost(*task.entry)
-                      : kTaskCost + task.blocks.range.blocks.get_block_count() * kMaxBlockRows;
+                      : kTaskCost + task.blocks.range.blocks.get_block_count() * kMaxBlockRows +
+                            task.row_count * kGatheredRowCost;
     task.total_cost = total_cost;
   }
 }
@@ -227,11 +247,11 @@ Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_bloc
     Result<uint64_t> added_cost = 0;
     if (cursor_ != nullptr) {
       added_cost = read_blocks(executor, (max_cost - cost + kMaxBlockRows - 1) / kMaxBlockRows);
-    } else if (!abandoned_tasks_.empty()) {
-      added_cost = start_task(*abandoned_tasks_.back(), /*may_build=*/false, executor);
-      abandoned_tasks_.pop_back();
+    } else if (!pending_ranges_.empty()) {
+      added_cost = open_cursor(pending_ranges_.back(), /*is_building=*/false);
+      pending_ranges_.pop_back();
     } else if (const Task* task = scan_.claim_task()) {
-      added_cost = start_task(*task, !scan_.has_build_failed_, executor);
+      added_cost = start_task(*task, executor);
     } else if (builder_) {
       RETURN_IF_ERROR(finish_entry(executor));
     } else {
@@ -243,8 +263,7 @@ Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_bloc
   return false;
 }
 
-Result<uint64_t> BlockScan::Worker::start_task(const Task& task, bool may_build,
-                                               ScanExecutor& executor) {
+Result<uint64_t> BlockScan::Worker::start_task(const Task& task, ScanExecutor& executor) {
   if (task.kind == Task::Kind::kMerge) {
     RETURN_IF_ERROR(scan_.entry_plan_->merge_entry(*task.entry, executor));
     return estimate_merge_cost(*task.entry);
@@ -253,14 +272,24 @@ Result<uint64_t> BlockScan::Worker::start_task(const Task& task, bool may_build,
     scan_.combine_entries();
     return kTaskCost;
   }
-  is_cursor_building_ = may_build && task.kind == Task::Kind::kBuild;
-  if (is_cursor_building_) {
+  if (task.kind == Task::Kind::kGather) {
+    is_cursor_building_ = false;
+    cursor_ = scan_.gatherer_->gather_rows(task.first_row, task.row_count, pending_ranges_);
+    return kTaskCost + task.row_count * kGatheredRowCost;
+  }
+  const bool is_building = !scan_.has_build_failed_ && task.kind == Task::Kind::kBuild;
+  if (is_building) {
     if (!builder_) builder_.emplace(scan_.build_plan_, scan_.get_max_builder_bytes());
     built_tasks_.push_back(&task);
   }
-  directory_index_ = task.blocks.range.directory_index;
-  cursor_ = scan_.directories_[directory_index_]->open_cursor(
-      task.blocks.range.blocks, /*reads_all_keys=*/is_cursor_building_);
+  return open_cursor(task.blocks.range, is_building);
+}
+
+uint64_t BlockScan::Worker::open_cursor(const SelectedRange& range, bool is_building) {
+  is_cursor_building_ = is_building;
+  directory_index_ = range.directory_index;
+  cursor_ = scan_.directories_[directory_index_]->open_cursor(range.blocks,
+                                                              /*reads_all_keys=*/is_building);
   return kTaskCost;
 }
 
@@ -319,7 +348,9 @@ Result<void> BlockScan::Worker::finish_entry(ScanExecutor& executor) {
 
 void BlockScan::Worker::abandon_entry() {
   builder_.reset();
-  abandoned_tasks_.append_range(std::exchange(built_tasks_, {}));
+  for (const Task* task : std::exchange(built_tasks_, {})) {
+    pending_ranges_.push_back(task->blocks.range);
+  }
   scan_.has_build_failed_ = true;
   scan_.cache_->suspend_plan(*scan_.cached_plan_);
 }

@@ -9,6 +9,7 @@
 #include "exec/cache/cache_matching.h"
 #include "exec/cache/entry_plan.h"
 #include "exec/cache/scan_cache.h"
+#include "exec/row_gatherer.h"
 #include "exec/scan_executor.h"
 
 namespace nyala {
@@ -21,10 +22,14 @@ struct BlockScanOptions {
   /// As the directories' cursors have it.
   bool is_descending = false;
   uint32_t max_task_block_count = 32;
+  /// If set, it is select_blocks of the scan's plan and directories. It must outlive the
+  /// constructor.
+  const exec::BlockSelection* selection = nullptr;
 };
 
 /// Prunes ranges of blocks, merges the cache entries that are valid, and reads the other blocks.
-/// It adds those to new entries where the cache allows it. Thread-safe.
+/// It adds those to new entries where the cache allows it. It copies the single rows that an index
+/// has located into blocks of their own. Thread-safe.
 class BlockScan {
  public:
   class Worker;
@@ -48,13 +53,16 @@ class BlockScan {
 
  private:
   struct Task {
-    enum class Kind : uint8_t { kScan, kBuild, kMerge, kCombine };
+    enum class Kind : uint8_t { kGather, kScan, kBuild, kMerge, kCombine };
 
     Kind kind = Kind::kScan;
     /// For kScan, only its `range`.
     exec::MissedRange blocks;
     /// For kMerge.
     const exec::CacheEntry* entry = nullptr;
+    /// For kGather: a range of the gatherer's rows.
+    uint32_t first_row = 0;
+    uint32_t row_count = 0;
     /// The position among its tablet's tasks of one kind, in the order of claiming.
     uint32_t rank = 0;
     /// Of this task and those before it.
@@ -65,6 +73,7 @@ class BlockScan {
   std::optional<exec::CacheMatch> match_cache(std::span<const exec::SelectedRange> ranges,
                                               const BlockScanOptions& options);
   void add_cache_tasks(exec::CacheMatch match, const BlockScanOptions& options);
+  void add_gather_tasks(const exec::BlockSelection& selection, uint32_t max_block_count);
   void add_scan_tasks(const exec::SelectedRange& range, uint32_t max_block_count);
   void order_tasks(bool is_descending);
   /// Returns null if there is none left.
@@ -74,6 +83,7 @@ class BlockScan {
 
   const std::shared_ptr<const CompiledPlan> plan_;
   const exec::DirectoryList directories_;
+  std::optional<exec::RowGatherer> gatherer_;
   std::vector<Task> tasks_;
   std::atomic<size_t> next_task_index_ = 0;
 
@@ -108,7 +118,8 @@ class BlockScan::Worker {
 
  private:
   /// These return their cost.
-  Result<uint64_t> start_task(const Task& task, bool may_build, ScanExecutor& executor);
+  Result<uint64_t> start_task(const Task& task, ScanExecutor& executor);
+  uint64_t open_cursor(const exec::SelectedRange& range, bool is_building);
   Result<uint64_t> read_blocks(ScanExecutor& executor, size_t max_block_count);
 
   Result<void> finish_entry(ScanExecutor& executor);
@@ -123,7 +134,8 @@ class BlockScan::Worker {
   bool is_cursor_building_ = false;
   std::optional<ScanExecutor> builder_;
   std::vector<const Task*> built_tasks_;
-  std::vector<const Task*> abandoned_tasks_;
+  /// The blocks of abandoned entries, and those that the gatherer has skipped.
+  std::vector<exec::SelectedRange> pending_ranges_;
 };
 
 }  // namespace nyala

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <thread>
 
+#include "common/version_gate.h"
 #include "storage/testing/test_aggregation.h"
 #include "storage/testing/test_clustering.h"
 #include "storage/testing/test_generator.h"
@@ -153,6 +154,7 @@ TEST(StoreConcurrencyTest, scans_are_exact_during_writes_flushes_merges_and_evic
   const std::filesystem::path directory =
       std::filesystem::path(::testing::TempDir()) / fmt::format("nyala-storage-{}", getpid());
   const auto environment = check_ok(create_real_environment({}));
+  environment->get_version_gate().observe_cluster_version(kSupportedVersions.newest);
   const uint64_t first_seed = 100 * static_cast<uint64_t>(GTEST_FLAG_GET(random_seed));
   for (uint64_t seed = first_seed; seed < first_seed + 8 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));

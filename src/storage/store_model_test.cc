@@ -65,7 +65,8 @@ class ModelRun {
         generator_(make_generator(random_(), has_version_column)),
         model_(generator_.schema),
         initial_schema_(generator_.schema),
-        machine_(seed, options ? *options : draw_options(random_)),
+        machine_(seed, options ? *options : draw_options(random_),
+                 seed % 4 == 0 ? kSupportedVersions.oldest : kSupportedVersions.newest),
         aggregations_(~seed) {
     store_ = TabletStore::create_store(*machine_.context, directory_, initial_schema_);
     change_policy();
@@ -73,6 +74,7 @@ class ModelRun {
 
   const AggregationChecker& get_aggregations() const { return aggregations_; }
   uint64_t get_clustered_row_count() const { return clustered_row_count_; }
+  uint64_t get_located_row_count() const { return located_row_count_; }
 
   bool checks_clustered_copies = false;
 
@@ -407,6 +409,7 @@ class ModelRun {
       if (random_.draw_bool(0.02)) write_rows();
     }));
     clustered_row_count_ += std::exchange(clustering_->clustered_row_count, 0);
+    located_row_count_ += std::exchange(clustering_->located_row_count, 0);
   }
 
   void check_selection(const OpenSnapshot& open, const RowSelection& selection) {
@@ -465,6 +468,7 @@ class ModelRun {
     snapshots_.clear();
     store_.reset();
     if (random_.draw_bool(0.3)) machine_.options = draw_options(random_);
+    machine_.cluster_version = kSupportedVersions.newest;
     machine_.restart_process(random_.draw_bool(0.7));
     auto opened = TabletStore::open_store(*machine_.context, directory_);
     if (!opened && opened.error().code == ErrorCode::kNotFound) {
@@ -559,6 +563,7 @@ class ModelRun {
   std::vector<OpenSnapshot> snapshots_;
   std::optional<ClusteringChecker> clustering_;
   uint64_t clustered_row_count_ = 0;
+  uint64_t located_row_count_ = 0;
 };
 
 /// Under a sanitizer, 30 seeds take over 10 minutes. So each test is a shard of the seeds.
@@ -612,14 +617,17 @@ TEST_P(StoreModelTest, matches_model_with_a_small_cache_and_tiny_rowsets) {
 
 TEST(StoreClusteringTest, gives_the_same_rows_with_clustered_copies) {
   uint64_t row_count = 0;
+  uint64_t located_row_count = 0;
   for (uint64_t seed = 1; seed <= 12 && !HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
     ModelRun run(seed, /*has_version_column=*/seed % 3 == 0);
     run.checks_clustered_copies = true;
     run.run_steps(300, /*has_faults=*/false, /*has_aggregations=*/false);
     row_count += run.get_clustered_row_count();
+    located_row_count += run.get_located_row_count();
   }
   EXPECT_GT(row_count, 10'000);
+  EXPECT_GT(located_row_count, 1000);
 }
 
 using StoreAggregationTest = ::testing::TestWithParam<unsigned>;

@@ -107,9 +107,11 @@ const IndexFilter::Term* IndexFilter::find_narrowest_term() const {
   return narrowest;
 }
 
-BlockSet IndexFilter::find_blocks(const BlockDirectory& directory, uint32_t rowset_index) const {
+BlockSet IndexFilter::find_blocks(const BlockDirectory& directory, uint32_t rowset_index,
+                                  const Term* ignored_term) const {
   BlockSet candidates = ~BlockSet();
   for (const Clause& clause : clauses_) {
+    if (clause.data() == ignored_term) continue;
     BlockSet blocks;
     for (const Term& term : clause) {
       blocks |= directory.find_indexed_blocks(rowset_index, term.column, term.hashes);

@@ -34,8 +34,10 @@ class IndexFilter {
 
   /// True if no index serves the filter.
   bool is_empty() const { return clauses_.empty(); }
-  /// Returns a superset of the rowset's blocks that have a matching row. May read files.
-  BlockSet find_blocks(const BlockDirectory& directory, uint32_t rowset_index) const;
+  /// Returns a superset of the rowset's blocks that have a matching row. It skips
+  /// `ignored_term`, which is null or from find_narrowest_term. May read files.
+  BlockSet find_blocks(const BlockDirectory& directory, uint32_t rowset_index,
+                       const Term* ignored_term) const;
   /// Returns the term with the fewest values among those that every matching row satisfies, or
   /// null.
   const Term* find_narrowest_term() const;

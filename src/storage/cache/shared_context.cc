@@ -37,7 +37,7 @@ StorageMetrics::StorageMetrics(MetricRegistry& registry)
       key_index_builds(get_counter(registry, "nyala_storage_key_index_builds_total",
                                    "Key indexes built from key columns")),
       index_builds(get_counter(registry, "nyala_storage_index_builds_total",
-                               "Secondary indexes of rowsets built from their pages")),
+                               "New secondary indexes built for existing rowsets")),
       index_chunk_reads(get_counter(registry, "nyala_storage_index_chunk_reads_total",
                                     "Chunks of secondary indexes read after a block cache miss")),
       deferred_writes(get_counter(registry, "nyala_storage_deferred_writes_total",

@@ -31,28 +31,42 @@ struct CopyKey {
 };
 
 std::vector<SelectedRange> select_ranges(const CompiledPlan& plan,
-                                         ClusteredCopy::Directories directories,
-                                         bool prefetches_index = false) {
+                                         ClusteredCopy::Directories directories) {
   std::vector<SelectedRange> ranges;
   exec::RangePruner pruner(plan);
-  for (const SnapshotDirectory* directory : directories) {
-    if (prefetches_index && directory != nullptr) pruner.prefetch_index(*directory);
-  }
   for (uint32_t index = 0; index < directories.size(); ++index) {
     if (directories[index] != nullptr) pruner.select_ranges(*directories[index], index, ranges);
   }
   return ranges;
 }
 
-/// Spares the scan the statistics and the index lookups of the other blocks.
-void keep_ranges(ClusteredCopy::Directories directories, std::span<const SelectedRange> ranges) {
-  for (uint32_t index = 0; index < directories.size(); ++index) {
-    SnapshotDirectory::RangeList kept;
-    for (; !ranges.empty() && ranges.front().directory_index == index; ranges = ranges.subspan(1)) {
-      kept.push_back(ranges.front().blocks);
-    }
-    if (directories[index] != nullptr) directories[index]->keep_ranges(std::move(kept));
+size_t count_blocks(ClusteredCopy::Directories directories) {
+  size_t block_count = 0;
+  for (const SnapshotDirectory* directory : directories) {
+    if (directory == nullptr) continue;
+    for (const BlockRange range : directory->get_ranges()) block_count += range.get_block_count();
   }
+  return block_count;
+}
+
+/// Returns the blocks of `selection` that a copy of `directories` would make faster to read.
+std::vector<SelectedRange> list_missed_ranges(const exec::BlockSelection& selection,
+                                              ClusteredCopy::Directories directories,
+                                              size_t max_located_row_count) {
+  std::vector<SelectedRange> ranges = selection.ranges;
+  const std::vector<IndexedRow>& rows = selection.rows;
+  const std::vector<uint32_t>& directory_indexes = selection.row_directory_indexes;
+  for (size_t index = 0; rows.size() > max_located_row_count && index < rows.size(); ++index) {
+    if (index == 0 || directory_indexes[index] != directory_indexes[index - 1] ||
+        !rows[index].is_in_block_of(rows[index - 1])) {
+      ranges.push_back({directory_indexes[index], get_block_range(rows[index])});
+    }
+  }
+  std::erase_if(ranges, [&](const SelectedRange& range) {
+    return range.directory_index >= directories.size() ||
+           directories[range.directory_index] == nullptr;
+  });
+  return ranges;
 }
 
 class CopyRegistry final : public ClusteredCopies, private CacheMember {
@@ -131,31 +145,26 @@ ClusteredCopies::Substitution CopyRegistry::substitute_blocks(TableId table_id,
   const auto [copy, is_expiry_check_due] = find_copy(key);
   if (is_expiry_check_due) copy->expire_blocks(directories, select_ranges(plan, directories));
   Substitution result;
-  for (const SnapshotDirectory* directory : directories) {
-    if (directory == nullptr) continue;
-    for (const BlockRange range : directory->get_ranges()) {
-      result.removed_block_count += range.get_block_count();
-    }
+  if (copy != nullptr) {
+    const size_t block_count = count_blocks(directories);
+    std::optional<ChunkSelection> chunks = copy->select_rows(directories, term->hashes);
+    result.removed_block_count = block_count - count_blocks(directories);
+    result.uses_copy = chunks.has_value();
+    if (chunks) all_directories.push_back(open_chunk_directory(*std::move(chunks)));
   }
-  std::optional<ChunkSelection> selection;
-  if (copy != nullptr) selection = copy->select_rows(directories, term->hashes);
-
   const std::vector<SelectedRange> missed_ranges =
-      select_ranges(plan, directories, /*prefetches_index=*/!selection);
-  keep_ranges(directories, missed_ranges);
+      list_missed_ranges(result.selection.emplace(exec::select_blocks(plan, all_directories)),
+                         directories, options_.max_located_row_count);
   size_t missed_block_count = 0;
   for (const SelectedRange& range : missed_ranges) {
     missed_block_count += range.blocks.get_block_count();
   }
-  result.removed_block_count -= missed_block_count;
   if (copy != nullptr) {
     copy->add_missed_blocks(directories, missed_ranges);
     context_.evict_excess();
   } else if (missed_block_count >= options_.min_block_count) {
     add_copy(key, layout);
   }
-  result.uses_copy = selection.has_value();
-  if (selection) all_directories.push_back(open_chunk_directory(*std::move(selection)));
   return result;
 }
 

@@ -64,6 +64,11 @@ ColumnLayout::ColumnLayout(Schema schema, const ColumnLayout* previous, MemoryAc
     column_pointers_.push_back(&column);
     columns_by_slot_[column.slot] = columns_by_id_[column.id.value] = &column;
   }
+  columns_by_small_id_.resize(2 * columns_.size());
+  for (const ColumnInfo& column : columns_) {
+    if (column.id.value < columns_by_small_id_.size())
+      columns_by_small_id_[column.id.value] = &column;
+  }
   for (const ColumnId id : schema_.key_columns) key_columns_.push_back(find_column(id));
 }
 

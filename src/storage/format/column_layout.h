@@ -92,6 +92,7 @@ class ColumnLayout {
 
   /// Return nullptr if there is no such column.
   const ColumnInfo* find_column(ColumnId id) const {
+    if (id.value < columns_by_small_id_.size()) return columns_by_small_id_[id.value];
     const auto entry = columns_by_id_.find(id.value);
     return entry == columns_by_id_.end() ? nullptr : entry->second;
   }
@@ -109,6 +110,8 @@ class ColumnLayout {
   std::vector<const ColumnInfo*> columns_by_slot_;
   std::vector<ValueBounds> default_bounds_;
   absl::flat_hash_map<uint32_t, const ColumnInfo*> columns_by_id_;
+  /// The same for the IDs below its size, without a hash.
+  std::vector<const ColumnInfo*> columns_by_small_id_;
 };
 
 /// Lets the stores of one table share a layout, and so its dictionaries. Thread-safe.

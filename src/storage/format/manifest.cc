@@ -5,7 +5,9 @@
 namespace nyala::storage {
 namespace {
 
-constexpr uint32_t kFormatVersion = 5;
+constexpr uint32_t kFormatVersion = 6;
+/// A file that needs no later version has this one, which the previous release can read.
+constexpr uint32_t kBaseFormatVersion = 5;
 constexpr uint64_t kFooterMagic = 0x424154414c41594e;  // "NYALATAB"
 
 struct Footer {
@@ -24,8 +26,14 @@ struct Footer {
 };
 static_assert(sizeof(Footer) == 32);
 
-Result<void> write_footer(DataFileWriter& writer, const Extent& manifest) {
-  Footer footer{manifest.offset, manifest.size, manifest.checksum};
+bool has_indexed_rows(const Manifest& manifest) {
+  return std::ranges::any_of(manifest.rowsets, [](const RowsetEntry& rowset) {
+    return std::ranges::any_of(rowset.indexes, &IndexRun::has_rows, &StoredIndex::base);
+  });
+}
+
+Result<void> write_footer(DataFileWriter& writer, const Extent& manifest, uint32_t format_version) {
+  Footer footer{manifest.offset, manifest.size, manifest.checksum, format_version};
   footer.checksum = footer.compute_checksum();
   RETURN_IF_ERROR(writer.append_extent({reinterpret_cast<const char*>(&footer), sizeof footer}));
   return {};
@@ -166,6 +174,14 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
     rowset.indexes.resize(reader.read_count());
     for (StoredIndex& index : rowset.indexes) index = read_stored_index(reader, manifest.files);
   }
+  // Format version 5 ends here.
+  if (reader.is_at_end()) return;
+  for (RowsetEntry& rowset : manifest.rowsets) {
+    for (StoredIndex& index : rowset.indexes) {
+      index.base.has_rows = read_flag(reader);
+      if (!is_valid_run(index.base)) reader.mark_failed();
+    }
+  }
 }
 
 }  // namespace
@@ -210,16 +226,23 @@ std::string encode_manifest(const Manifest& manifest, uint64_t file_number) {
     output.write_varint(rowset.indexes.size());
     for (const StoredIndex& index : rowset.indexes) write_stored_index(output, index);
   }
+  if (!has_indexed_rows(manifest)) return encoded;
+  for (const RowsetEntry& rowset : manifest.rowsets) {
+    for (const StoredIndex& index : rowset.indexes) output.write_fixed(index.base.has_rows);
+  }
   return encoded;
 }
 
 Result<void> write_manifest(DataFileWriter& writer, const Manifest& manifest) {
   ASSIGN_OR_RETURN(const Extent extent,
                    writer.append_extent(encode_manifest(manifest, writer.get_file()->number)));
-  return write_footer(writer, extent);
+  return write_footer(writer, extent,
+                      has_indexed_rows(manifest) ? kFormatVersion : kBaseFormatVersion);
 }
 
-Result<void> write_merge_footer(DataFileWriter& writer) { return write_footer(writer, {}); }
+Result<void> write_merge_footer(DataFileWriter& writer) {
+  return write_footer(writer, {}, kBaseFormatVersion);
+}
 
 Result<Manifest> read_manifest(OpenFileCache& open_files, const std::string& directory,
                                uint64_t file_number) {

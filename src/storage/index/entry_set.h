@@ -21,6 +21,9 @@ class EntrySet {
   void add_entries(const EntrySet& other);
   /// Adds the blocks that have `hash`.
   void find_blocks(uint32_t hash, BlockSet& blocks) const;
+  void prefetch_bucket(uint32_t hash) const {
+    if (!is_empty()) __builtin_prefetch(&buckets_[hash & (buckets_.size() - 1)]);
+  }
   /// Appends the entries of `blocks` to `entries`.
   void collect_entries(const BlockSet& blocks, std::vector<IndexEntry>& entries) const;
 

@@ -1,21 +1,25 @@
-// Finds the blocks of a rowset that may have a value.
+// Finds the blocks and rows of a rowset that may have a value.
 #pragma once
 
 #include <span>
 
-#include "storage/store_state.h"
+#include "storage/read/snapshot.h"
 
 namespace nyala::storage {
 
-/// Returns a superset of the blocks in which `column` has a value with one of the sorted `hashes`
-/// at `timestamp`. Requires that every write at or before it is complete. Blocks.
-/// Errors: kCorruption, kIoError.
-Result<BlockSet> find_candidate_blocks(StoreState& state, const Rowset& rowset, ColumnId column,
-                                       Timestamp timestamp, std::span<const uint32_t> hashes)
-    ABSL_LOCKS_EXCLUDED(state.mutex);
+/// The arguments of BlockDirectory::search_index.
+struct IndexSearch {
+  uint32_t rowset_index = 0;
+  ColumnId column;
+  std::span<const uint32_t> hashes;
+  IndexAccess access = IndexAccess::kMayBlock;
+};
 
-/// Prefetches the cached entries that find_candidate_blocks would read for each of `rowsets`.
-void prefetch_index_entries(StoreState& state, const RowsetList& rowsets, ColumnId column,
-                            uint32_t hash) ABSL_LOCKS_EXCLUDED(state.mutex);
+// These implement the methods of BlockDirectory, and take the store's mutex.
+
+bool search_rowset_index(const Snapshot& snapshot, const IndexSearch& search,
+                         IndexMatches& matches);
+void prefetch_index_entries(const Snapshot& snapshot, std::span<const BlockRange> ranges,
+                            ColumnId column, std::span<const uint32_t> hashes);
 
 }  // namespace nyala::storage

@@ -20,6 +20,7 @@ void RowsetIndex::age_runs() {
   for (CachedRun* cached : {base_.get(), delta_.get()}) {
     if (cached == nullptr || cached->chunks.empty() || !cached->usage.advance_age()) continue;
     decltype(cached->chunks)().swap(cached->chunks);
+    cached->missed_chunk_count = 0;
     cached->charge.set_bytes(0);
   }
 }

@@ -25,6 +25,10 @@ struct CachedRun {
   const IndexRun run;
   /// Empty until the chunk table is loaded.
   std::vector<Chunk> chunks;
+  /// The chunks that lookups have read singly since the table was loaded.
+  uint32_t missed_chunk_count = 0;
+  /// A lookup is reading all chunks.
+  bool is_loading = false;
   UsageCounter usage;
   MemoryCharge charge;
 };
@@ -33,7 +37,8 @@ struct CachedRun {
 /// flush builds the index again. Guarded by the mutex of its store.
 ///
 /// Invariant: if is_complete(), every value other than NULL that a block has at any timestamp from
-/// get_horizon() on has an entry in a run or in an unsaved set.
+/// get_horizon() on has an entry in a run or in an unsaved set, with its row or kAnyRow. Only the
+/// base has rows.
 class RowsetIndex {
  public:
   /// `is_complete` is for a rowset without rows.
@@ -55,6 +60,10 @@ class RowsetIndex {
   void find_unsaved_blocks(uint32_t hash, BlockSet& blocks) const {
     recent_entries_.find_blocks(hash, blocks);
     flushed_entries_.find_blocks(hash, blocks);
+  }
+  void prefetch_unsaved_entries(uint32_t hash) const {
+    recent_entries_.prefetch_bucket(hash);
+    flushed_entries_.prefetch_bucket(hash);
   }
   /// One step of the eviction policy.
   void age_runs();

@@ -30,12 +30,15 @@ class SecondaryIndexTest : public ::testing::Test {
 
   /// Gives each of `keys` the code key + `code_offset`.
   void write_codes(std::ranges::range auto keys, int64_t code_offset = 0) {
+    write_rows(keys, [=](int64_t key) { return key + code_offset; });
+  }
+  void write_rows(std::ranges::range auto keys, auto get_code) {
     const Type type{TypeKind::kInt64};
     WriteBatch batch{{.kind = OperationKind::kUpsert, .assignments = {{kCodeColumn}}},
                      {0, {Column(type), Column(type)}}};
     for (const int64_t key : keys) {
       batch.rows.columns[0].append_int64(key);
-      batch.rows.columns[1].append_int64(key + code_offset);
+      batch.rows.columns[1].append_int64(get_code(key));
       ++batch.rows.row_count;
     }
     std::vector<RowOutcome> outcomes;
@@ -69,6 +72,41 @@ class SecondaryIndexTest : public ::testing::Test {
         count += blocks[block];
     }
     return count;
+  }
+  ScanExecutor run_plan(const std::shared_ptr<const CompiledPlan>& plan, Timestamp timestamp) {
+    exec::DirectoryList directories;
+    directories.push_back(check_ok(store_->open_snapshot(timestamp))->open_directory({}));
+    BlockScan scan(plan, std::move(directories), {});
+    ScanExecutor executor(plan);
+    for (BlockScan::Worker worker(scan); !check_ok(worker.run_step(executor, 8));) continue;
+    return executor;
+  }
+  struct Lookup {
+    std::vector<int64_t> keys;
+    /// The rows of the blocks that the executor got.
+    uint64_t scanned_row_count = 0;
+  };
+  Lookup look_up_code(int64_t code, Timestamp timestamp = {}) {
+    const auto plan = check_ok(compile_scan_plan(
+        {.filter = make_comparison(ExpressionKind::kEqual,
+                                   make_column_reference(schema_.columns[1]), code),
+         .projections = {make_column_reference(schema_.columns[0])}},
+        schema_));
+    ScanExecutor executor = run_plan(plan, timestamp ? timestamp : now_);
+    const ColumnBatch rows = executor.take_rows();
+    Lookup lookup{.scanned_row_count = executor.get_counters().scanned_row_count};
+    if (rows.row_count != 0) lookup.keys.assign_range(rows.columns[0].get_int64_values());
+    std::ranges::sort(lookup.keys);
+    return lookup;
+  }
+  uint32_t read_format_version() {
+    const StoreCheckpoint checkpoint = check_ok(store_->get_checkpoint());
+    const auto file = check_ok(machine_.get_file_system().open_file(
+        fmt::format("{}/{}", kDirectory, checkpoint.manifest), OpenMode::kRead));
+    constexpr size_t kDistanceFromEnd = 16;
+    std::string bytes(sizeof(uint32_t), '\0');
+    check_ok(file->read_bytes(check_ok(file->get_size()) - kDistanceFromEnd, bytes));
+    return load_unaligned<uint32_t>(bytes.data());
   }
   void check_all_entries() { check_ok(read_snapshot(*check_ok(store_->open_snapshot(now_)))); }
 
@@ -127,7 +165,7 @@ TEST_F(SecondaryIndexTest, flushes_build_the_index_of_existing_rows_and_resume_a
   set_index(false);
   EXPECT_GE(run_due_flushes(), 1);
   EXPECT_GE(row_bytes - store_->get_status().row_bytes,
-            20 * kRowsetRowCount * IndexRun::kEntryBytes);
+            20 * kRowsetRowCount * IndexRun{.has_rows = true}.get_entry_bytes());
 }
 
 TEST_F(SecondaryIndexTest, index_recreated_during_flush_has_the_writes_between_drop_and_creation) {
@@ -235,6 +273,107 @@ TEST_F(SecondaryIndexTest, lookup_in_a_full_cache_decodes_only_the_cells_of_its_
     }
   }
   EXPECT_LT(machine_.get_counter_value("page_loads"), codes.size() * plan.projections.size() / 4);
+}
+
+TEST_F(SecondaryIndexTest, rare_value_reads_only_its_rows_and_frequent_value_its_blocks) {
+  constexpr int64_t kRareCode = -1;
+  constexpr int64_t kFrequentCode = -2;
+  write_rows(list_keys(0, 2 * kRowsetRowCount), [](int64_t key) {
+    return key % 64 == 0 ? kRareCode : key % 2 == 1 ? kFrequentCode : key;
+  });
+  flush_store();
+  const auto rare_keys =
+      list_keys(0, 2 * kRowsetRowCount) | std::views::stride(64) | std::ranges::to<std::vector>();
+  EXPECT_EQ(rare_keys, look_up_code(kRareCode).keys);
+  EXPECT_EQ(rare_keys.size(), look_up_code(kRareCode).scanned_row_count);
+  EXPECT_EQ(kRowsetRowCount, look_up_code(kFrequentCode).keys.size());
+  EXPECT_EQ(2 * kRowsetRowCount, look_up_code(kFrequentCode).scanned_row_count);
+
+  restart_store();
+  EXPECT_EQ(rare_keys, look_up_code(kRareCode).keys);
+  EXPECT_EQ(rare_keys.size(), look_up_code(kRareCode).scanned_row_count);
+}
+
+TEST_F(SecondaryIndexTest, repeated_lookup_loads_the_pages_that_statistics_spare_a_cursor) {
+  write_codes(list_keys(0, kRowsetRowCount));
+  flush_store();
+  restart_store();
+  const Expression key = make_column_reference(schema_.columns[0]);
+  const auto plan = check_ok(compile_scan_plan(
+      {.filter =
+           make_predicate(ExpressionKind::kAnd,
+                          {make_comparison(ExpressionKind::kEqual,
+                                           make_column_reference(schema_.columns[1]), int64_t{77}),
+                           make_comparison(ExpressionKind::kGreaterOrEqual, key, int64_t{0})})},
+      schema_));
+  EXPECT_EQ(kBlockRowCount, run_plan(plan, now_).get_counters().scanned_row_count);
+  for (size_t count = 0; count < 200; ++count) run_plan(plan, now_);
+  EXPECT_EQ(1, run_plan(plan, now_).get_counters().scanned_row_count);
+}
+
+TEST_F(SecondaryIndexTest, located_rows_are_those_of_the_snapshot) {
+  write_codes(list_keys(0, 4 * kBlockRowCount + 1));
+  const Timestamp before_append = now_;
+  write_codes(list_keys(4 * kBlockRowCount + 1, 4 * kBlockRowCount + 2));
+  flush_store();
+  const Timestamp before_changes = now_;
+  // The code 1 moves to another row of its block, and the row of the code 200 is deleted.
+  write_rows(list_keys(1, 3), [](int64_t key) { return 3 - key; });
+  WriteBatch deletion{{.kind = OperationKind::kDelete}, {1, {Column({TypeKind::kInt64})}}};
+  deletion.rows.columns[0].append_int64(200);
+  std::vector<RowOutcome> outcomes;
+  check_ok(store_->apply_operations(++now_, encode_batch(deletion), outcomes));
+  using Keys = std::vector<int64_t>;
+  for (size_t flush_count = 0; flush_count < 2; ++flush_count, flush_store()) {
+    EXPECT_EQ(Keys{}, look_up_code(4 * kBlockRowCount + 1, before_append).keys);
+    EXPECT_EQ(Keys{1}, look_up_code(1, before_changes).keys);
+    EXPECT_EQ(Keys{2}, look_up_code(1).keys);
+    EXPECT_EQ(Keys{200}, look_up_code(200, before_changes).keys);
+    EXPECT_EQ(Keys{}, look_up_code(200).keys);
+  }
+}
+
+TEST_F(SecondaryIndexTest, files_have_row_numbers_only_from_cluster_version_7_on) {
+  store_.reset();
+  machine_.cluster_version = 6;
+  machine_.restart_process(true);
+  store_ = TabletStore::create_store(*machine_.context, kDirectory, schema_);
+  write_codes(list_keys(0, kRowsetRowCount + 1));
+  flush_store();
+  EXPECT_EQ(5, read_format_version());
+  EXPECT_EQ(kBlockRowCount, look_up_code(77).scanned_row_count);
+
+  machine_.environment->get_version_gate().observe_cluster_version(machine_.cluster_version = 7);
+  write_codes(list_keys(kRowsetRowCount + 1, 2 * kRowsetRowCount + 1));
+  flush_store();
+  EXPECT_EQ(6, read_format_version());
+  restart_store();
+  check_all_entries();
+  look_up_code(kRowsetRowCount + 77);
+  EXPECT_EQ(kBlockRowCount, look_up_code(77).scanned_row_count);
+  EXPECT_EQ(1, look_up_code(kRowsetRowCount + 77).scanned_row_count);
+}
+
+TEST_F(SecondaryIndexTest, repeated_misses_load_the_whole_run_unless_the_cache_is_full) {
+  constexpr int64_t kRowCount = 1 << 15;
+  constexpr int64_t kChunkCount = 32;
+  store_.reset();
+  machine_.options = {.rows_per_block = 1024, .max_rowset_row_count = kRowCount};
+  machine_.restart_process(true);
+  store_ = TabletStore::create_store(*machine_.context, kDirectory, schema_);
+  write_codes(list_keys(0, kRowCount));
+  flush_store();
+  const auto count_chunk_reads = [&](int64_t lookup_count) {
+    const double previous_count = machine_.get_counter_value("index_chunk_reads");
+    for (const int64_t code : list_keys(0, lookup_count)) EXPECT_EQ(1, count_candidates(code));
+    return machine_.get_counter_value("index_chunk_reads") - previous_count;
+  };
+  restart_store();
+  EXPECT_EQ(1, count_chunk_reads(1));
+  EXPECT_EQ(kChunkCount - 1, count_chunk_reads(16));
+  EXPECT_EQ(0, count_chunk_reads(1000));
+  machine_.context->set_block_cache_limit(0);
+  EXPECT_LE(count_chunk_reads(16), 16);
 }
 
 TEST_F(SecondaryIndexTest, damaged_chunk_makes_lookups_scan_and_the_scrub_fail) {

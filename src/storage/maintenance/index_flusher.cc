@@ -21,6 +21,7 @@ Result<void> IndexFlusher::flush_indexes(FlushedRowset& flushed) {
                built_index_count_++ < kMaxBuiltIndexCount) {
       const ColumnInfo& column = *target_.layout.find_column(changed.index->get_column());
       ASSIGN_OR_RETURN(changed.stored, build_index(flushed, column));
+      state_.context.metrics.index_builds.Increment();
     }
     if (changed.stored) flushed.entry.indexes.push_back(*changed.stored);
   }
@@ -61,11 +62,10 @@ Result<StoredIndex> IndexFlusher::build_index(const FlushedRowset& flushed,
     for (size_t row = 0; row < row_count; ++row) {
       if (page.is_null(row)) continue;
       entries_.push_back(
-          make_index_entry(exec::hash_indexed_value(page.get_value(row)), block_index));
+          make_index_entry(exec::hash_indexed_value(page.get_value(row)), block_index, row));
     }
   }
-  ASSIGN_OR_RETURN(index.base, write_entries());
-  state_.context.metrics.index_builds.Increment();
+  ASSIGN_OR_RETURN(index.base, write_entries(are_indexed_rows_enabled(state_.context.environment)));
   return index;
 }
 
@@ -87,29 +87,23 @@ Result<StoredIndex> IndexFlusher::update_index(const FlushedRowset& flushed,
   const bool is_base_due = index.delta_cost >= rowset.shape.row_count;
   const bool has_stale_entries =
       rowset.get_column_summary(index.column, {}).updated_at > index.horizon;
-  if (has_stale_entries && is_base_due) {
-    return build_index(flushed, *target_.layout.find_column(index.column));
-  }
-  // A rowset that has stopped growing should need only one probe.
+  // A rowset that has stopped growing should need only one probe. Only the pages have the rows of
+  // the new entries.
   if (is_base_due || (!has_stale_entries && !flushed.entry.is_tail)) {
-    RETURN_IF_ERROR(read_index_run(index.base, entries_));
-    RETURN_IF_ERROR(read_index_run(std::exchange(index.delta, {}), entries_));
-    ASSIGN_OR_RETURN(index.base, write_entries());
-    index.delta_cost = 0;
-    return index;
+    return build_index(flushed, *target_.layout.find_column(index.column));
   }
   if (has_new_entries) {
     RETURN_IF_ERROR(read_index_run(index.delta, entries_));
-    ASSIGN_OR_RETURN(index.delta, write_entries());
+    ASSIGN_OR_RETURN(index.delta, write_entries(/*has_rows=*/false));
   }
   RETURN_IF_ERROR(move_run(index.base));
   RETURN_IF_ERROR(move_run(index.delta));
   return index;
 }
 
-Result<IndexRun> IndexFlusher::write_entries() {
+Result<IndexRun> IndexFlusher::write_entries(bool has_rows) {
   state_.context.charge_working_memory(working_memory_, entries_.capacity() * sizeof(IndexEntry));
-  Result<IndexRun> run = write_index_run(target_.writer, entries_);
+  Result<IndexRun> run = write_index_run(target_.writer, entries_, has_rows);
   entries_.clear();
   return run;
 }
@@ -117,7 +111,7 @@ Result<IndexRun> IndexFlusher::write_entries() {
 Result<void> IndexFlusher::move_run(IndexRun& run) {
   if (!target_.must_move(run.chunk_table)) return {};
   RETURN_IF_ERROR(read_index_run(run, entries_));
-  ASSIGN_OR_RETURN(run, write_entries());
+  ASSIGN_OR_RETURN(run, write_entries(run.has_rows));
   return {};
 }
 

@@ -23,7 +23,7 @@ class IndexFlusher {
   /// Returns the complete index `changed` with its unsaved entries.
   Result<StoredIndex> update_index(const FlushedRowset& flushed, const FlushedIndex& changed);
   /// Writes and clears entries_.
-  Result<IndexRun> write_entries();
+  Result<IndexRun> write_entries(bool has_rows);
   /// Copies `run` to the flush's file if its own file is being emptied.
   Result<void> move_run(IndexRun& run);
 

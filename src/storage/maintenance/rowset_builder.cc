@@ -215,9 +215,10 @@ Result<void> RowsetBuilder::copy_column(const ColumnInfo& column,
           std::ranges::count_if(values, [](const ValueView& flag) { return !is_null(flag); });
     }
     if (column.is_indexed) {
-      std::vector<uint32_t>& hashes = output.value_hashes[column.id];
-      for (const ValueView& value : values) {
-        if (!is_null(value)) hashes.push_back(exec::hash_indexed_value(value));
+      std::vector<IndexEntry>& entries = output.index_entries[column.id];
+      for (size_t row = 0; row < values.size(); ++row) {
+        if (is_null(values[row])) continue;
+        entries.push_back(make_index_entry(exec::hash_indexed_value(values[row]), 0, row));
       }
     }
     // A page that is not stored has the default in every row.
@@ -269,13 +270,18 @@ Result<void> RowsetBuilder::finish_block(OutputBlock& output) {
 void RowsetBuilder::index_last_block(const OutputBlock& output) {
   const Rowset& rowset = *rowsets_.back();
   const size_t block_index = rowset.blocks.size() - 1;
-  for (const auto& [column, hashes] : output.value_hashes) {
+  for (const auto& [column, entries] : output.index_entries) {
     if (writer_ == nullptr) {
       RowsetIndex& index = *rowset.indexes.find_index(column);
-      for (const uint32_t hash : hashes) index.add_entry(make_index_entry(hash, block_index));
-    } else {
-      std::vector<IndexEntry>& entries = index_entries_[column];
-      for (const uint32_t hash : hashes) entries.push_back(make_index_entry(hash, block_index));
+      for (const IndexEntry entry : entries) {
+        index.add_entry(make_index_entry(get_entry_hash(entry), block_index));
+      }
+      continue;
+    }
+    std::vector<IndexEntry>& saved_entries = index_entries_[column];
+    for (const IndexEntry entry : entries) {
+      saved_entries.push_back(
+          make_index_entry(get_entry_hash(entry), block_index, get_entry_row(entry)));
     }
   }
 }
@@ -283,7 +289,9 @@ void RowsetBuilder::index_last_block(const OutputBlock& output) {
 Result<void> RowsetBuilder::write_indexes() {
   for (auto& [column, entries] : std::exchange(index_entries_, {})) {
     StoredIndex stored{.column = column};
-    ASSIGN_OR_RETURN(stored.base, write_index_run(*writer_, entries));
+    ASSIGN_OR_RETURN(
+        stored.base,
+        write_index_run(*writer_, entries, are_indexed_rows_enabled(state_.context.environment)));
     rowsets_.back()->indexes.find_index(column)->complete_flush(stored);
   }
   return {};

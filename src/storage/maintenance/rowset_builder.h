@@ -59,8 +59,8 @@ class RowsetBuilder {
     StoredBlock stored;
     /// By slot.
     std::vector<StoredPage> pages;
-    /// The hashes of the values of each indexed column.
-    std::map<ColumnId, std::vector<uint32_t>> value_hashes;
+    /// The entries of each indexed column, with block index 0.
+    std::map<ColumnId, std::vector<IndexEntry>> index_entries;
   };
 
   /// Adds the true size of their strings to `rows`, which are of the last source.

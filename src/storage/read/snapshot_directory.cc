@@ -1,6 +1,7 @@
 #include "storage/read/snapshot_directory.h"
 
 #include "storage/index/index_lookup.h"
+#include "storage/read/row_copier.h"
 #include "storage/read/snapshot_cursor.h"
 
 namespace nyala::storage {
@@ -18,11 +19,9 @@ SnapshotDirectory::SnapshotDirectory(std::shared_ptr<const Snapshot> snapshot,
                                      const RowSelection& selection)
     : snapshot_(std::move(snapshot)), selection_(selection) {
   NYALA_CHECK(selection.keys.empty());
-  for (uint32_t index = 0; index < snapshot_->version->get_rowsets().size(); ++index) {
-    const StoreLock lock(snapshot_->state->mutex);
-    add_selected_blocks(index);
-    last_write_time_ = snapshot_->state->get_write_time_bound();
-  }
+  const StoreLock lock(snapshot_->state->mutex);
+  last_write_time_ = snapshot_->state->get_write_time_bound();
+  for (uint32_t index = 0; index < get_rowset_count(); ++index) add_selected_blocks(index);
 }
 
 BlockSet SnapshotDirectory::remove_blocks(uint32_t rowset_index, const BlockSet& blocks) {
@@ -104,16 +103,26 @@ bool SnapshotDirectory::is_indexed(ColumnId column_id) const {
   return column != nullptr && column->is_indexed;
 }
 
-BlockSet SnapshotDirectory::find_indexed_blocks(uint32_t rowset_index, ColumnId column,
-                                                std::span<const uint32_t> hashes) const {
-  // The pages have the same values, and the scrub reports the damage.
-  return find_candidate_blocks(*snapshot_->state, get_rowset(rowset_index), column,
-                               snapshot_->timestamp, hashes)
-      .value_or(~BlockSet());
+bool SnapshotDirectory::search_index(uint32_t rowset_index, ColumnId column,
+                                     std::span<const uint32_t> hashes, IndexAccess access,
+                                     IndexMatches& matches) const {
+  return search_rowset_index(*snapshot_, {rowset_index, column, hashes, access}, matches);
 }
 
-void SnapshotDirectory::prefetch_index(ColumnId column, uint32_t hash) const {
-  prefetch_index_entries(*snapshot_->state, snapshot_->version->get_rowsets(), column, hash);
+void SnapshotDirectory::prefetch_index(std::span<const BlockRange> ranges, ColumnId column,
+                                       std::span<const uint32_t> hashes) const {
+  prefetch_index_entries(*snapshot_, ranges, column, hashes);
+}
+
+void SnapshotDirectory::copy_rows(std::span<const IndexedRow> rows,
+                                  std::span<const ColumnId> columns, ColumnBatch& batch,
+                                  std::vector<BlockRange>& skipped_blocks) const {
+  RowCopier(*snapshot_, columns).copy_rows(rows, selection_.key_ranges, batch, skipped_blocks);
+}
+
+void SnapshotDirectory::prefetch_rows(size_t depth, std::span<const IndexedRow> rows,
+                                      std::span<const ColumnId> columns) const {
+  RowCopier(*snapshot_, columns).prefetch_rows(depth, rows);
 }
 
 std::unique_ptr<BlockCursor> SnapshotDirectory::open_cursor(BlockRange range,

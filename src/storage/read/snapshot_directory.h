@@ -13,8 +13,6 @@ namespace nyala::storage {
 
 class SnapshotDirectory final : public BlockDirectory {
  public:
-  using RangeList = absl::InlinedVector<BlockRange, 8>;
-
   SnapshotDirectory(std::shared_ptr<const Snapshot> snapshot, const RowSelection& selection);
 
   Timestamp get_timestamp() const override { return snapshot_->timestamp; }
@@ -25,9 +23,14 @@ class SnapshotDirectory final : public BlockDirectory {
   void read_versions(BlockRange range, std::span<const ColumnId> columns,
                      std::span<BlockVersion> versions) const override;
   bool is_indexed(ColumnId column) const override;
-  BlockSet find_indexed_blocks(uint32_t rowset_index, ColumnId column,
-                               std::span<const uint32_t> hashes) const override;
-  void prefetch_index(ColumnId column, uint32_t hash) const override;
+  bool search_index(uint32_t rowset_index, ColumnId column, std::span<const uint32_t> hashes,
+                    IndexAccess access, IndexMatches& matches) const override;
+  void prefetch_index(std::span<const BlockRange> ranges, ColumnId column,
+                      std::span<const uint32_t> hashes) const override;
+  void copy_rows(std::span<const IndexedRow> rows, std::span<const ColumnId> columns,
+                 ColumnBatch& batch, std::vector<BlockRange>& skipped_blocks) const override;
+  void prefetch_rows(size_t depth, std::span<const IndexedRow> rows,
+                     std::span<const ColumnId> columns) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
   const std::shared_ptr<const ColumnLayout>& get_layout() const { return snapshot_->layout; }
@@ -41,11 +44,8 @@ class SnapshotDirectory final : public BlockDirectory {
     return read_block_changes(*snapshot_, get_rowset(rowset_index), block_index, origin, changes);
   }
 
-  // These two are not thread-safe.
-  /// Removes `blocks` from the ranges, and returns those that the ranges had.
+  /// Removes `blocks` from the ranges, and returns those that the ranges had. Not thread-safe.
   BlockSet remove_blocks(uint32_t rowset_index, const BlockSet& blocks);
-  /// `ranges` are parts of the present ones, in their order.
-  void keep_ranges(RangeList ranges) { ranges_ = std::move(ranges); }
 
  private:
   Rowset& get_rowset(uint32_t rowset_index) const {
@@ -56,7 +56,7 @@ class SnapshotDirectory final : public BlockDirectory {
 
   const std::shared_ptr<const Snapshot> snapshot_;
   const RowSelection selection_;
-  RangeList ranges_;
+  absl::InlinedVector<BlockRange, 8> ranges_;
   Timestamp last_write_time_;
 };
 

@@ -24,6 +24,7 @@ class ClusteringChecker {
         copies_(ClusteredCopies::create_copies(
             context, {.limit_bytes = size_t{16} << (random_.draw_bool(0.2) ? 10 : 20),
                       .min_block_count = 0,
+                      .max_located_row_count = random_.draw_bool(0.5) ? 0U : 1024U,
                       .min_miss_count = static_cast<uint32_t>(random_.draw_below(2)),
                       .min_distinct_count = 0,
                       .expiry_check_interval = 1 + random_.draw_below(4)})) {}
@@ -50,6 +51,8 @@ class ClusteringChecker {
 
   /// The rows of the scans that used a copy.
   uint64_t clustered_row_count = 0;
+  /// The rows whose positions the indexes have returned.
+  uint64_t located_row_count = 0;
 
  private:
   static Result<ColumnBatch> read_rows(const SnapshotList& snapshots, ScanPlan plan) {
@@ -113,8 +116,15 @@ class ClusteringChecker {
       directories.push_back(snapshot->open_directory(
           selection.keys ? RowSelection() : RowSelection{.key_ranges = selection.ranges}));
     }
-    const bool uses_copy = copies_->substitute_blocks({}, *plan, directories).uses_copy;
-    BlockScan scan(plan, std::move(directories), {});
+    ClusteredCopies::Substitution substitution;
+    if (random_.draw_bool(0.7)) substitution = copies_->substitute_blocks({}, *plan, directories);
+    const exec::BlockSelection blocks =
+        substitution.selection ? *substitution.selection : exec::select_blocks(*plan, directories);
+    located_row_count += blocks.rows.size();
+    between_steps();
+    BlockScan scan(
+        plan, std::move(directories),
+        {.max_task_block_count = random_.draw_bool(0.5) ? 1U : 32U, .selection = &blocks});
     ScanExecutor executor(plan);
     BlockScan::Worker worker(scan);
     for (bool is_finished = false; !is_finished;) {
@@ -122,7 +132,7 @@ class ClusteringChecker {
       ASSIGN_OR_RETURN(is_finished, worker.run_step(executor, 1 + random_.draw_below(32)));
     }
     EXPECT_EQ(serialize_rows(expected), serialize_rows(executor.take_rows()));
-    if (uses_copy) clustered_row_count += expected.row_count;
+    if (substitution.uses_copy) clustered_row_count += expected.row_count;
     return {};
   }
 

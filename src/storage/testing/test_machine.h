@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/check.h"
+#include "common/version_gate.h"
 #include "sim/simulation.h"
 #include "storage/tablet_store.h"
 
@@ -102,8 +103,10 @@ class HookedEnvironment final : public Environment, private FileSystem {
 
 class TestMachine {
  public:
-  TestMachine(uint64_t seed, const StorageOptions& options)
+  TestMachine(uint64_t seed, const StorageOptions& options,
+              ClusterVersion cluster_version = kSupportedVersions.newest)
       : options(options),
+        cluster_version(cluster_version),
         simulation_(Simulation::create_simulation({.seed = seed})),
         machine(simulation_->get_machine("server")) {
     start_process();
@@ -148,12 +151,14 @@ class TestMachine {
     return files.sync_directory(target);
   }
 
-  /// Takes effect at the next restart.
+  /// These two take effect at the next restart.
   StorageOptions options;
+  ClusterVersion cluster_version;
 
  private:
   void start_process() {
     environment = std::make_unique<HookedEnvironment>(machine.start_process([] {}));
+    environment->get_version_gate().observe_cluster_version(cluster_version);
     context = StorageContext::create_context(*environment, options);
   }
 

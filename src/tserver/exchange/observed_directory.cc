@@ -59,9 +59,9 @@ class ObservedDirectory final : public BlockDirectory {
     directory_->read_versions(range, columns, versions);
   }
   bool is_indexed(ColumnId column) const override { return directory_->is_indexed(column); }
-  BlockSet find_indexed_blocks(uint32_t rowset_index, ColumnId column,
-                               std::span<const uint32_t> hashes) const override {
-    return directory_->find_indexed_blocks(rowset_index, column, hashes);
+  bool search_index(uint32_t rowset_index, ColumnId column, std::span<const uint32_t> hashes,
+                    IndexAccess access, IndexMatches& matches) const override {
+    return directory_->search_index(rowset_index, column, hashes, access, matches);
   }
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override {
     return std::make_unique<ObservedCursor>(directory_->open_cursor(range, reads_all_keys),

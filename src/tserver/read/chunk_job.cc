@@ -319,7 +319,6 @@ void ChunkJob::finish_excluded_tablets() {
   directories.reserve(chunks_.size());
   for (const ReadTarget& target : get_input().targets) {
     directories.push_back(target.snapshot->open_directory(selection));
-    if (directories.back() != nullptr) pruner.prefetch_index(*directories.back());
   }
   ScanCounters counters;
   std::vector<exec::SelectedRange> ranges;

@@ -34,7 +34,15 @@ void FollowerWarmer::observe_scan(const ScanRequest& request) {
   const Tablet* tablet = registry_.find_tablet(request.tablets.front());
   Result<ScanPlan> plan = decode_scan_plan(request.plan.get_view());
   if (tablet == nullptr || !plan || plan->keys) return;
-  const std::vector<TabletId> tablet_ids = list_followers(*tablet->get_descriptor(), *plan);
+  std::vector<TabletId> tablet_ids = list_followers(*tablet->get_descriptor(), *plan);
+  if (tablet_ids.empty() && plan->filter) {
+    // The columns and the indexes of the filter alone may fit, and a lookup reads little else.
+    *plan = {.filter = std::move(plan->filter),
+             .aggregates = {{}},
+             .is_aggregation = true,
+             .copy_count = plan->copy_count};
+    tablet_ids = list_followers(*tablet->get_descriptor(), *plan);
+  }
   if (tablet_ids.empty()) return;
   scan_lifetime_.emplace();
   // A hit would touch no page, and a failover scans other sets of tablets than entries would cover.
