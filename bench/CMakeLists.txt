@@ -16,3 +16,9 @@ target_link_libraries(python_baseline PRIVATE nyala_allocator nyala_interchange)
 
 add_executable(kafka_ingest kafka_ingest.cc)
 target_link_libraries(kafka_ingest PRIVATE nyala_allocator nyala_interchange nyala_workload rdkafka)
+
+# It runs on machines without the toolchain's libraries.
+add_executable(fan_out_echo fan_out_echo.cc)
+target_link_options(fan_out_echo PRIVATE -static-libstdc++ -static-libgcc)
+# The precompiled header refers to those libraries.
+set_target_properties(fan_out_echo PROPERTIES CXX_COMPILER_LAUNCHER "")
