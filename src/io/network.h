@@ -45,6 +45,9 @@ class Connection {
     send_frame(header, body.get_view());
   }
   virtual size_t get_queued_bytes() const = 0;
+  /// Declares the size of the output that the owner holds until the peer asks for it. The limits on
+  /// unsent frames apply to that too.
+  virtual void set_withheld_bytes(size_t size_bytes) {}
   /// Valid once a frame has arrived.
   virtual PeerRole get_peer_role() const = 0;
   /// True if it was accepted with a descriptor that is reserved for servers and administrators.

@@ -10,6 +10,7 @@
 #include "common/limits.h"
 #include "common/version_gate.h"
 #include "io/lifetime.h"
+#include "io/rpc/response_parts.h"
 #include "io/rpc/route_selector.h"
 #include "io/rpc/rpc_frame.h"
 #include "io/rpc/rpc_relay.h"
@@ -22,6 +23,8 @@ namespace {
 /// this time, or else as soon as the rejection of its request has been sent.
 constexpr Duration kAdmissionTimeout = std::chrono::seconds(2);
 constexpr Duration kRejectionCloseDelay = std::chrono::milliseconds(1);
+/// The simulator divides some responses from this size on.
+constexpr size_t kMinInjectedPartBytes = 256;
 
 Error make_size_error(size_t size) {
   return make_error(ErrorCode::kLimitExceeded, "message has {} bytes; the limit is {}", size,
@@ -138,6 +141,7 @@ class RpcClient::Impl {
   struct PendingCall {
     RpcCallback on_response;
     TimerId timer;
+    std::unique_ptr<ResponseAssembler> parts;
   };
   struct Channel {
     Address address;
@@ -204,10 +208,9 @@ class RpcClient::Impl {
     if (header.kind == FrameKind::kPong) return;
     const std::string_view body = frame.get_view();
     if (header.kind == FrameKind::kResponse) {
-      complete_call(channel, header.call_id, pin_cluster(header.cluster_id).transform([&] {
-        version_gate_.observe_cluster_version(header.cluster_version);
-        return std::move(frame);
-      }));
+      handle_response(channel, header, std::move(frame));
+    } else if (header.kind == FrameKind::kResponsePart) {
+      handle_part(channel, header, body);
     } else if (header.kind == FrameKind::kError && !body.empty()) {
       auto error = make_error(static_cast<ErrorCode>(body.front()), "{}", body.substr(1));
       if (header.cluster_version != 0 && version_gate_.on_rejection) {
@@ -215,9 +218,30 @@ class RpcClient::Impl {
       }
       complete_call(channel, header.call_id, std::move(error));
     } else {
-      handle_close(channel,
-                   {ErrorCode::kConnectionLost, channel.address + " sent a malformed frame"});
+      reject_frame(channel);
     }
+  }
+
+  void handle_response(Channel& channel, const FrameHeader& header, SharedBytes response) {
+    complete_call(channel, header.call_id, pin_cluster(header.cluster_id).transform([&] {
+      version_gate_.observe_cluster_version(header.cluster_version);
+      return std::move(response);
+    }));
+  }
+
+  void handle_part(Channel& channel, const FrameHeader& header, std::string_view part) {
+    send_rpc_frame(*channel.connection, {FrameKind::kPartReceipt}, {});
+    const auto found = channel.calls.find(uint64_t{header.call_id});
+    if (found == channel.calls.end()) return;
+    std::unique_ptr<ResponseAssembler>& parts = found->second.parts;
+    if (!parts) parts = std::make_unique<ResponseAssembler>();
+    if (!parts->add_part(header, part)) return reject_frame(channel);
+    if (parts->is_complete()) handle_response(channel, header, parts->get_response());
+  }
+
+  void reject_frame(Channel& channel) {
+    handle_close(channel,
+                 {ErrorCode::kConnectionLost, channel.address + " sent a malformed frame"});
   }
 
   /// Fails if another cluster has been pinned since the request was sent.
@@ -333,7 +357,9 @@ class RpcSession {
   /// Those of the server, which owns the session.
   const uint64_t* fence = nullptr;
   const uint64_t* cluster_id = nullptr;
-  const VersionGate* version_gate = nullptr;
+  Environment* environment = nullptr;
+  /// Null until the first large response.
+  std::unique_ptr<ResponseSender> large_responses;
   /// The owners of the tokens from track_call, by call ID.
   absl::node_hash_map<uint64_t, Lifetime> tracked_calls;
   bool is_admitted = true;
@@ -345,7 +371,13 @@ std::weak_ptr<void> RpcResponder::track_call() const {
   return session->tracked_calls[call_id_].get_token();
 }
 
-void RpcResponder::send_response(std::string_view response) const {
+void RpcResponder::send_response(std::string_view response) const { send_bytes(response, nullptr); }
+
+void RpcResponder::send_shared_response(const SharedBytes& response) const {
+  send_bytes(response.get_view(), &response);
+}
+
+void RpcResponder::send_bytes(std::string_view response, const SharedBytes* owner) const {
   const auto session = session_.lock();
   if (!session || call_id_ == 0) return;
   session->tracked_calls.erase(call_id_);
@@ -354,10 +386,23 @@ void RpcResponder::send_response(std::string_view response) const {
       !current && fence_.is_checked_at_response) {
     return send_error(current.error());
   }
-  send_rpc_frame(*session->connection,
-                 {FrameKind::kResponse, 0, call_id_, 0, *session->cluster_id,
-                  session->version_gate->get_cluster_version()},
-                 response);
+  Environment& environment = *session->environment;
+  const VersionGate& gate = environment.get_version_gate();
+  const FrameHeader header{FrameKind::kResponse,      0, call_id_, 0, *session->cluster_id,
+                           gate.get_cluster_version()};
+  const bool is_large = response.size() >= ResponseSender::kMinDividedBytes;
+  if (!gate.is_feature_enabled(kResponsePartsFeature) ||
+      (!is_large && (response.size() < kMinInjectedPartBytes ||
+                     !environment.should_inject_fault("rpc.small_parts")))) {
+    return send_rpc_frame(*session->connection, header, response);
+  }
+  if (!session->large_responses) {
+    session->large_responses =
+        std::make_unique<ResponseSender>(environment.get_loop(), *session->connection);
+  }
+  session->large_responses->add_response(
+      header, owner != nullptr ? *owner : SharedBytes(std::string(response)),
+      is_large ? ResponseSender::kPartBytes : response.size() / 3);
 }
 
 void RpcResponder::send_error(const Error& error) const {
@@ -375,7 +420,8 @@ class RpcServer::Impl {
   };
 
   explicit Impl(Environment& environment)
-      : loop_(environment.get_loop()),
+      : environment_(environment),
+        loop_(environment.get_loop()),
         network_(environment.get_network()),
         metrics_(environment.get_metrics()),
         version_gate_(environment.get_version_gate()) {}
@@ -399,7 +445,7 @@ class RpcServer::Impl {
       if (!session.is_admitted) close_unless_admitted(session_id, kAdmissionTimeout);
       session.fence = &fence;
       session.cluster_id = &cluster_id;
-      session.version_gate = &version_gate_;
+      session.environment = &environment_;
       return ConnectionCallbacks{
           .on_frame =
               [this, session_id](SharedBytes frame) { handle_frame(session_id, std::move(frame)); },
@@ -444,6 +490,9 @@ class RpcServer::Impl {
       handle_request(session_id, header, std::move(frame));
     } else if (header.kind == FrameKind::kCancel) {
       session->tracked_calls.erase(uint64_t{header.call_id});
+      if (session->large_responses) session->large_responses->cancel_response(header.call_id);
+    } else if (header.kind == FrameKind::kPartReceipt && session->large_responses) {
+      if (!session->large_responses->handle_receipt()) sessions_.erase(session_id);
     } else if (header.kind == FrameKind::kPing) {
       send_rpc_frame(*session->connection, {FrameKind::kPong}, {});
     } else if (header.kind == FrameKind::kRelayedRole && body.size() == 1) {
@@ -504,6 +553,7 @@ class RpcServer::Impl {
     }
   }
 
+  Environment& environment_;
   EventLoop& loop_;
   Network& network_;
   MetricRegistry& metrics_;

@@ -87,7 +87,10 @@ class RpcResponder {
   RpcResponder(std::weak_ptr<RpcSession> session, uint64_t call_id, RpcFence fence)
       : session_(std::move(session)), call_id_(call_id), fence_(fence) {}
 
+  /// A large response travels in parts, which smaller responses overtake.
   void send_response(std::string_view response) const;
+  /// The same without a copy of the whole response, which would occupy the event loop.
+  void send_shared_response(const SharedBytes& response) const;
   void send_error(const Error& error) const;
   /// Returns kStaleCatalog if the server's fence has risen above the call's generation since it
   /// arrived.
@@ -100,6 +103,9 @@ class RpcResponder {
   std::weak_ptr<void> track_call() const;
 
  private:
+  /// `owner` is null, or has the bytes of `response`.
+  void send_bytes(std::string_view response, const SharedBytes* owner) const;
+
   std::weak_ptr<RpcSession> session_;
   uint64_t call_id_ = 0;
   RpcFence fence_;

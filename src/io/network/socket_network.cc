@@ -29,6 +29,7 @@ class SocketConnection final : public Connection {
     stream_->send_frame(header, {}, body);
   }
   size_t get_queued_bytes() const override { return stream_->get_queued_bytes(); }
+  void set_withheld_bytes(size_t size_bytes) override { stream_->set_withheld_bytes(size_bytes); }
   bool exceeds_client_limit() const override { return exceeds_client_limit_; }
   void exempt_from_limits() override { stream_->exempt_from_limits(); }
   void couple_input(Connection& destination) override {

@@ -25,8 +25,9 @@ constexpr int kIdleTimeoutSeconds = 10;
 /// TCP_RTO_MIN_US, which kernels before 6.15 reject and their headers lack.
 constexpr int kMinRetransmissionTimeoutOption = 45;
 constexpr int kMinRetransmissionTimeoutMicroseconds = 20'000;
-/// A shared suffix is copied in parts of this size, so that a large one does not block the loop.
-constexpr size_t kMaxCopiedSuffixBytes = 256 << 10;
+/// A shared suffix is copied, and a frame is read, in parts of this size, so that a large one does
+/// not block the loop.
+constexpr size_t kMaxStepBytes = 256 << 10;
 constexpr size_t kInputBufferBytes = 32 << 10;
 constexpr size_t kMaxFrameBytes = kMaxMessageBytes + 64;
 /// A peer that lets this much accumulate is disconnected.
@@ -185,13 +186,14 @@ void SocketStream::update_charge() {
   SocketMemory::Charge charge;
   if (state_ != State::kClosed) {
     const size_t frame_bytes = frame_ ? frame_size_ : 0;
-    const size_t output_bytes =
-        active_output_.capacity() + full_output_capacity_ + queued_output_.capacity();
+    const size_t output_bytes = active_output_.capacity() + full_output_capacity_ +
+                                queued_output_.capacity() + withheld_bytes_;
     charge.connection_bytes = kInputBufferBytes + (secure_socket_.tls_stream ? kTlsStateBytes : 0);
     charge.buffer_bytes = frame_bytes + output_bytes;
     if (is_limited_ && frame_bytes > kInputBufferBytes) charge.request_bytes = frame_bytes;
     if (is_limited_) charge.request_bytes += paused_backlog_bytes_;
-    if (is_limited_ && queued_bytes_ > kInputBufferBytes) charge.response_bytes = output_bytes;
+    if (is_limited_ && queued_bytes_ + withheld_bytes_ > kInputBufferBytes)
+      charge.response_bytes = output_bytes;
   }
   memory_->update_charge(*this, std::exchange(charge_, charge), charge);
 }
@@ -228,7 +230,8 @@ void SocketStream::start_read() {
   }
   if (admission_ == Admission::kWaiting) return;
   const asio::mutable_buffer buffer =
-      frame_ ? asio::buffer(frame_.get(), frame_size_) + frame_filled_size_
+      frame_ ? asio::buffer(asio::buffer(frame_.get(), frame_size_) + frame_filled_size_,
+                            kMaxStepBytes)
              : asio::buffer(input_buffer_.get(), kInputBufferBytes) + buffered_size_;
   visit_transport([&](auto& transport) {
     transport.async_read_some(
@@ -301,14 +304,24 @@ void SocketStream::deliver_frame() {
   callbacks_.on_oversized_frame(std::move(frame), error);
 }
 
+bool SocketStream::check_output_size() {
+  if (queued_bytes_ + withheld_bytes_ <= kMaxQueuedBytes) return true;
+  loop_.post_task([self = shared_from_this()] {
+    self->fail_stream({ErrorCode::kConnectionLost, "the peer does not read its input"});
+  });
+  return false;
+}
+
+void SocketStream::set_withheld_bytes(size_t size_bytes) {
+  if (charge_.response_bytes == 0) has_output_progress_ = true;
+  withheld_bytes_ = size_bytes;
+  check_output_size();
+  update_charge();
+}
+
 void SocketStream::send_frame(std::string_view header, std::string_view body,
                               SharedBytes shared_suffix) {
-  if (state_ == State::kClosed) return;
-  if (get_queued_bytes() > kMaxQueuedBytes) {
-    return loop_.post_task([self = shared_from_this()] {
-      self->fail_stream({ErrorCode::kConnectionLost, "the peer does not read its input"});
-    });
-  }
+  if (state_ == State::kClosed || !check_output_size()) return;
   const size_t frame_bytes = sizeof(FrameLength) + header.size() + body.size();
   if (!queued_output_.empty() && queued_output_.size() + frame_bytes > kMaxRetainedOutputBytes) {
     finish_queued_output({});
@@ -350,7 +363,7 @@ void SocketStream::activate_full_output() {
   active_output_.clear();
   if (!output.bytes.empty()) active_output_ = std::exchange(output.bytes, {});
   const std::string_view part =
-      output.shared_suffix.get_view().substr(output.copied_suffix_bytes, kMaxCopiedSuffixBytes);
+      output.shared_suffix.get_view().substr(output.copied_suffix_bytes, kMaxStepBytes);
   active_output_ += part;
   output.copied_suffix_bytes += part.size();
   if (output.copied_suffix_bytes == output.shared_suffix.get_size())

@@ -35,6 +35,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   /// `shared_suffix` ends the frame, and is copied only when the frame is next to be written.
   void send_frame(std::string_view header, std::string_view body, SharedBytes shared_suffix = {});
   size_t get_queued_bytes() const { return queued_bytes_; }
+  void set_withheld_bytes(size_t size_bytes);
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
   /// See SecureSocket. Call it before start_stream.
   void enable_peer_user_check() { secure_socket_.checks_peer_user = true; }
@@ -66,6 +67,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   bool allocate_frame();
   void deliver_frame();
   void update_charge();
+  /// Returns false, and fails the stream soon, if the peer has let too much output accumulate.
+  bool check_output_size();
   /// Moves queued_output_ to full_outputs_.
   void finish_queued_output(SharedBytes shared_suffix);
   void advance_output(size_t size);
@@ -131,6 +134,8 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   std::deque<FullOutput> full_outputs_;
   size_t full_output_capacity_ = 0;
   size_t queued_bytes_ = 0;
+  /// See Connection::set_withheld_bytes.
+  size_t withheld_bytes_ = 0;
   std::string queued_output_;
   std::string active_output_;
   std::string_view unwritten_output_;  ///< A suffix of active_output_.

@@ -19,13 +19,18 @@ enum class FrameKind : uint8_t {
   kRelayTo,
   /// A relay's first frame. The body is the PeerRole of its caller, in one byte.
   kRelayedRole,
+  /// The next bytes of a response. See response_parts.h.
+  kResponsePart,
+  /// The caller's answer to each kResponsePart.
+  kPartReceipt,
 };
 
 struct [[gnu::packed]] FrameHeader {
   FrameKind kind;
   uint16_t method = 0;
   uint64_t call_id = 0;  ///< 0 for a one-way message.
-  /// Of a request: twice RpcFence::generation, plus is_checked_at_response.
+  /// Of a request: twice RpcFence::generation, plus is_checked_at_response. Of a kResponsePart: the
+  /// size of the whole response.
   uint64_t fence = 0;
   /// Of a request and a response: the sender's cluster, or 0 if it is not pinned or not known.
   uint64_t cluster_id = 0;

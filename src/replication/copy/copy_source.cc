@@ -27,8 +27,8 @@ Result<std::string> hash_chunk(const File& file, uint64_t offset, uint64_t size_
   return response;
 }
 
-void send_result(const RpcResponder& responder, const Result<std::string>& response) {
-  if (response) return responder.send_response(*response);
+void send_result(const RpcResponder& responder, Result<std::string> response) {
+  if (response) return responder.send_shared_response(SharedBytes(*std::move(response)));
   responder.send_error(response.error());
 }
 

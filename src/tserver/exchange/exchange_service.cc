@@ -104,12 +104,12 @@ void ExchangeService::handle_fetch_output(const SharedBytes& encoded, RpcRespond
   if (!output) return responder.send_error(output.error());
   reads_.get_resources().submit_long_task(
       [this, request = *request, output = *std::move(output), responder] {
-        Result<std::string> response =
+        Result<SharedBytes> response =
             output->read_runs(request.partitions, request.first_run_index, false)
-                .transform(encode_message<FetchOutputResponse>);
+                .transform([](const auto& runs) { return SharedBytes(encode_message(runs)); });
         environment_.get_loop().post_task([responder, response = std::move(response)] {
           if (!response) return responder.send_error(response.error());
-          responder.send_response(*response);
+          responder.send_shared_response(*response);
         });
       });
 }

@@ -382,7 +382,7 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
 
 void ReadService::finish_job(std::unique_ptr<Read> read, Result<std::string> response) {
   const Timestamp snapshot = read->latest_snapshot;
-  if (!snapshot) return finish_read(*read, response);
+  if (!snapshot) return finish_read(*read, std::move(response));
   const size_t size_bytes = response ? response->size() : 0;
   resources_.memory.add_bytes(size_bytes);
   timestamps_.wait_until_issued(
@@ -425,13 +425,13 @@ void ReadService::exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, c
                   fmt::format("the replica of tablet {} is unreadable: {}", tablet_id, error)}));
 }
 
-void ReadService::finish_read(const Read& read, const Result<std::string>& response) {
+void ReadService::finish_read(const Read& read, Result<std::string> response) {
   TabletServerMetrics& metrics = resources_.metrics;
   running_reads_.erase(read.registration);
   metrics.running_scans.Set(static_cast<double>(running_reads_.size()));
   metrics.scan_latency.Observe(convert_to_seconds(
       resources_.environment.get_loop().get_monotonic_time() - read.arrival_time));
-  if (response) return read.responder.send_response(*response);
+  if (response) return read.responder.send_shared_response(SharedBytes(*std::move(response)));
   const ErrorCode code = response.error().code;
   if (code == ErrorCode::kResourceExhausted) metrics.rejected_scans.Increment();
   if (code == ErrorCode::kCancelled || code == ErrorCode::kTimedOut) {

@@ -112,7 +112,7 @@ class ReadService {
   void finish_job(std::unique_ptr<Read> read, Result<std::string> response);
   void log_outcome(const Read& read, const ReadJob::Outcome& outcome) const;
   void exclude_damaged_tablet(ReadInput& input, TabletId tablet_id, const Error& error);
-  void finish_read(const Read& read, const Result<std::string>& response);
+  void finish_read(const Read& read, Result<std::string> response);
   std::vector<TabletError> convert_rejections(const std::vector<TabletRejection>& rejections) const;
 
   ReplicaHost& host_;
