@@ -11,7 +11,6 @@
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/postgres/background_worker.h"
 #include "gateway/postgres/error_bridge.h"
-#include "gateway/read/executor/recoverable_call.h"
 #include "gateway/read/planner/table_sample.h"
 #include "gateway/shared_state.h"
 
@@ -20,6 +19,7 @@ extern "C" {
 #include <commands/vacuum.h>
 #include <postmaster/bgworker.h>
 #include <storage/latch.h>
+#include <storage/proc.h>
 #include <tcop/tcopprot.h>
 #include <utils/snapmgr.h>
 #include <utils/wait_classes.h>
@@ -64,6 +64,53 @@ void wait_for_interval() {
   });
 }
 
+/// With this flag, a session that has waited for one of the worker's locks for deadlock_timeout
+/// sends it SIGINT, as it would an autovacuum worker. Requires PostgreSQL mode.
+void set_cancellable(bool is_cancellable) {
+  LWLockAcquire(ProcArrayLock, LW_EXCLUSIVE);
+  MyProc->statusFlags &= ~PROC_IS_AUTOVACUUM;
+  if (is_cancellable) MyProc->statusFlags |= PROC_IS_AUTOVACUUM;
+  ProcGlobal->statusFlags[MyProc->pgxactoff] = MyProc->statusFlags;
+  LWLockRelease(ProcArrayLock);
+  if (!is_cancellable) QueryCancelPending = false;
+}
+
+/// Ignores a signal that arrives after the analysis that it was meant for.
+void handle_cancellation(int signal_number) {
+  if (MyProc != nullptr && (MyProc->statusFlags & PROC_IS_AUTOVACUUM) != 0) {
+    StatementCancelHandler(signal_number);
+  }
+}
+
+/// Runs in its own transaction, and returns false if that was cancelled. Requires PostgreSQL mode.
+bool try_analyze_relation(Oid relation_id) {
+  volatile bool is_cancelled = false;
+  SetCurrentStatementStartTimestamp();
+  StartTransactionCommand();
+  PG_TRY();
+  {
+    set_cancellable(true);
+    VacuumParams parameters{.options = VACOPT_ANALYZE | VACOPT_SKIP_LOCKED, .log_min_duration = -1};
+    PushActiveSnapshot(GetTransactionSnapshot());
+    analyze_rel(relation_id, nullptr, &parameters, NIL, false, nullptr);
+    PopActiveSnapshot();
+    set_cancellable(false);
+    CommitTransactionCommand();
+  }
+  PG_CATCH();
+  {
+    // An error, as of an expression of extended statistics, must not affect the other tables.
+    is_cancelled = geterrcode() == ERRCODE_QUERY_CANCELED;
+    HOLD_INTERRUPTS();
+    AbortCurrentTransaction();
+    FlushErrorState();
+    set_cancellable(false);
+    RESUME_INTERRUPTS();
+  }
+  PG_END_TRY();
+  return !is_cancelled;
+}
+
 /// The servers are read before the relation is locked, so that their delays never block DDL.
 bool analyze_table(Oid relation_id, double row_count) {
   TableHandle table;
@@ -73,17 +120,7 @@ bool analyze_table(Oid relation_id, double row_count) {
   if (!sample) return false;
   const NestedContext context;
   context->prepared_sample = &*sample;
-  run_transaction([&] {
-    // An error, as of an expression of extended statistics, must not affect the other tables.
-    try_in_subtransaction([&] {
-      VacuumParams parameters{.options = VACOPT_ANALYZE | VACOPT_SKIP_LOCKED,
-                              .log_min_duration = -1};
-      PushActiveSnapshot(GetTransactionSnapshot());
-      analyze_rel(relation_id, nullptr, &parameters, NIL, false, nullptr);
-      PopActiveSnapshot();
-    });
-  });
-  return true;
+  return pg_call([&] { return try_analyze_relation(relation_id); });
 }
 
 std::map<TableId, Oid> list_tables() {
@@ -133,6 +170,7 @@ void register_statistics_worker() {
 
 extern "C" PGDLLEXPORT void nyala_run_statistics_worker(Datum) {
   pqsignal(SIGTERM, die);
+  pqsignal(SIGINT, nyala::handle_cancellation);
   BackgroundWorkerUnblockSignals();
   nyala::cpp_call(nyala::run_statistics_worker);
 }
