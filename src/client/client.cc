@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "client/query/distributing_scanner.h"
 #include "client/scan/sql_comparisons.h"
 #include "client/scan/table_scanner.h"
 #include "client/snapshot/latest_snapshot.h"
@@ -101,10 +102,29 @@ Result<ScanPlan> make_lookup_plan(const Context& context, const Table& table,
   return plan;
 }
 
+std::unique_ptr<Scanner> open_table_scanner(Context& context, TableHandle table,
+                                            Result<ScanPlan> plan, ScanOptions options) {
+  if (plan && client_internal::may_need_distribution(context, *plan, options)) {
+    return client_internal::open_distributing_scanner(
+        context, table, *std::move(plan), std::move(options),
+        [&context, table](ScanPlan scan_plan, ScanOptions scan_options) {
+          return std::make_unique<client_internal::TableScanner>(
+              context, table, std::move(scan_plan), std::move(scan_options));
+        });
+  }
+  return std::make_unique<client_internal::TableScanner>(context, std::move(table), std::move(plan),
+                                                         std::move(options));
+}
+
 OperationId start_collection(Context& context, TableHandle table, Result<ScanPlan> plan,
                              ScanOptions options, Callback<ScanResult> on_result) {
   return context.operations.start_operation(
-      std::move(on_result), [&](Callback<ScanResult> on_done) {
+      std::move(on_result), [&](Callback<ScanResult> on_done) -> std::shared_ptr<void> {
+        if (plan && client_internal::may_need_distribution(context, *plan, options)) {
+          return client_internal::collect_batches(
+              open_table_scanner(context, std::move(table), std::move(plan), std::move(options)),
+              std::move(on_done));
+        }
         return std::make_shared<client_internal::RowCollector>(
             context, std::move(table), std::move(plan), std::move(options), std::move(on_done));
       });
@@ -271,8 +291,7 @@ OperationId Client::check_generation(const Address& address, Callback<void> on_r
 std::unique_ptr<Scanner> Client::open_scanner(TableHandle table, ScanPlan plan,
                                               ScanOptions options) {
   Result<ScanPlan> prepared = prepare_plan(*context_, *table, std::move(plan));
-  return std::make_unique<client_internal::TableScanner>(*context_, std::move(table),
-                                                         std::move(prepared), std::move(options));
+  return open_table_scanner(*context_, std::move(table), std::move(prepared), std::move(options));
 }
 
 OperationId Client::collect_rows(TableHandle table, ScanPlan plan, ScanOptions options,

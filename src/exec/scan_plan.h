@@ -76,6 +76,13 @@ struct ScanPlan {
   Timestamp absent_since;
   /// With absent_since, any write or lock of such a row counts as an insertion.
   bool checks_all_writes = false;
+  /// A server stops with kLimitExceeded once its partial result is larger, or is expected to be. If
+  /// it is absent, the client library sets it, and continues with a distributed query after that
+  /// error.
+  std::optional<uint64_t> max_result_bytes;
+  /// The plan reads each block of rows with the probability 1 / block_sampling_factor. Above 1, it
+  /// must have no keys, aggregation or sort.
+  uint32_t block_sampling_factor = 1;
 };
 
 }  // namespace nyala

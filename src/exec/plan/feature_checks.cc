@@ -111,6 +111,9 @@ Result<void> check_program(const VersionGate& gate, const RowProgram& program) {
 
 Result<void> check_plan_features(const VersionGate& gate, const ScanPlan& plan) {
   if (gate.are_all_features_enabled()) return {};
+  if (plan.max_result_bytes || plan.block_sampling_factor != 1) {
+    RETURN_IF_ERROR(gate.check_feature(kScanBoundsFeature));
+  }
   const auto check_optional = [&](const std::optional<Expression>& expression) {
     return expression ? check_expression(gate, *expression) : Result<void>{};
   };

@@ -8,7 +8,9 @@
 namespace nyala {
 namespace {
 
-constexpr uint8_t kPlanFormatVersion = 3;
+constexpr uint8_t kPlanFormatVersion = 4;
+/// A plan without the fields of kScanBoundsFeature has this version.
+constexpr uint8_t kUnboundedFormatVersion = 3;
 
 void write_optional_expression(ByteWriter& writer, const std::optional<Expression>& expression) {
   writer.write_fixed<uint8_t>(expression.has_value());
@@ -34,7 +36,8 @@ Result<ScanPlan> read_plan(ByteReader& reader, ReadKeys read_keys, ReadTree read
     if (!read_flag(reader)) return std::nullopt;
     return read_tree();
   };
-  if (const auto version = reader.read_fixed<uint8_t>(); version != kPlanFormatVersion) {
+  const auto version = reader.read_fixed<uint8_t>();
+  if (version != kPlanFormatVersion && version != kUnboundedFormatVersion) {
     return make_error(ErrorCode::kInvalidArgument,
                       "decode_scan_plan: unknown format version: expected={} actual={}",
                       kPlanFormatVersion, version);
@@ -58,6 +61,10 @@ Result<ScanPlan> read_plan(ByteReader& reader, ReadKeys read_keys, ReadTree read
   plan.allows_scan_cache = read_flag(reader);
   plan.absent_since = {reader.read_varint()};
   plan.checks_all_writes = read_flag(reader);
+  if (version != kUnboundedFormatVersion) {
+    if (read_flag(reader)) plan.max_result_bytes = reader.read_varint();
+    plan.block_sampling_factor = read_uint32(reader);
+  }
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "decode_scan_plan: the plan is malformed or nested more than {} levels deep: "
@@ -100,7 +107,8 @@ size_t estimate_value_bytes(ByteReader& reader, ExpressionKind kind) {
 std::string encode_scan_plan(const ScanPlan& plan) {
   std::string encoded;
   ByteWriter writer(encoded);
-  writer.write_fixed(kPlanFormatVersion);
+  const bool has_bounds = plan.max_result_bytes || plan.block_sampling_factor != 1;
+  writer.write_fixed(has_bounds ? kPlanFormatVersion : kUnboundedFormatVersion);
   writer.write_fixed<uint8_t>(plan.keys.has_value());
   if (plan.keys) {
     writer.write_varint(plan.keys->size());
@@ -132,6 +140,10 @@ std::string encode_scan_plan(const ScanPlan& plan) {
   writer.write_fixed<uint8_t>(plan.allows_scan_cache);
   writer.write_varint(plan.absent_since.value);
   writer.write_fixed<uint8_t>(plan.checks_all_writes);
+  if (!has_bounds) return encoded;
+  writer.write_fixed<uint8_t>(plan.max_result_bytes.has_value());
+  if (plan.max_result_bytes) writer.write_varint(*plan.max_result_bytes);
+  writer.write_varint(plan.block_sampling_factor);
   return encoded;
 }
 

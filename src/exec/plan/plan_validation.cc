@@ -59,6 +59,10 @@ std::string_view find_structure_defect(const ScanPlan& plan) {
   if (plan.copy_count == 0 || plan.copy_count > (plan.is_aggregation ? kMaxCopyCount : 1)) {
     return "copy_count is out of range";
   }
+  if (plan.block_sampling_factor == 0 ||
+      (plan.block_sampling_factor > 1 && (plan.keys || !is_streaming_plan(plan)))) {
+    return "block_sampling_factor is 0, or the plan has keys, an aggregation or a sort";
+  }
   if (plan.allows_group_pruning && !is_prunable_plan(plan)) return "the groups cannot be pruned";
   if (plan.absent_since && !(plan.keys && plan.is_aggregation)) {
     return "absent_since without keys and is_aggregation";

@@ -95,7 +95,8 @@ struct TypeDerivation {
 
 Result<void> check_scan_options(const ScanPlan& plan, bool is_partial) {
   RETURN_IF_ERROR(check_rule(plan.copy_count == 1 && !plan.allows_group_pruning &&
-                                 !plan.absent_since && !plan.max_group_count,
+                                 !plan.absent_since && !plan.max_group_count &&
+                                 !plan.max_result_bytes && plan.block_sampling_factor == 1,
                              "the plan has an option that only scans support"));
   return check_rule(!is_partial || is_partial_plan(plan), "is_partial with an unsuitable plan");
 }

@@ -1,5 +1,7 @@
 #include "tserver/exchange/observed_directory.h"
 
+#include "exec/plan/forwarding_directory.h"
+
 namespace nyala {
 namespace {
 
@@ -40,36 +42,17 @@ class ObservedCursor final : public BlockCursor {
   const CursorObserver& observer_;
 };
 
-class ObservedDirectory final : public BlockDirectory {
+class ObservedDirectory final : public exec::ForwardingDirectory {
  public:
   ObservedDirectory(std::unique_ptr<BlockDirectory> directory, CursorObserver observer)
-      : directory_(std::move(directory)), observer_(std::move(observer)) {}
+      : ForwardingDirectory(std::move(directory)), observer_(std::move(observer)) {}
 
-  Timestamp get_timestamp() const override { return directory_->get_timestamp(); }
-  std::span<const BlockRange> get_ranges() const override { return directory_->get_ranges(); }
-  RowsetId get_rowset_id(uint32_t rowset_index) const override {
-    return directory_->get_rowset_id(rowset_index);
-  }
-  BlockStatistics get_statistics(BlockRange range, ColumnId column,
-                                 StringScratch& scratch) const override {
-    return directory_->get_statistics(range, column, scratch);
-  }
-  void read_versions(BlockRange range, std::span<const ColumnId> columns,
-                     std::span<BlockVersion> versions) const override {
-    directory_->read_versions(range, columns, versions);
-  }
-  bool is_indexed(ColumnId column) const override { return directory_->is_indexed(column); }
-  bool search_index(uint32_t rowset_index, ColumnId column, std::span<const uint32_t> hashes,
-                    IndexAccess access, IndexMatches& matches) const override {
-    return directory_->search_index(rowset_index, column, hashes, access, matches);
-  }
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override {
-    return std::make_unique<ObservedCursor>(directory_->open_cursor(range, reads_all_keys),
+    return std::make_unique<ObservedCursor>(ForwardingDirectory::open_cursor(range, reads_all_keys),
                                             observer_);
   }
 
  private:
-  const std::unique_ptr<BlockDirectory> directory_;
   const CursorObserver observer_;
 };
 

@@ -5,6 +5,7 @@
 #include "common/limits.h"
 #include "exec/block_scan.h"
 #include "exec/expression_builder.h"
+#include "exec/plan/block_sampling.h"
 #include "exec/plan/feature_checks.h"
 #include "exec/plan/index_filter.h"
 #include "exec/plan/key_selection.h"
@@ -125,6 +126,8 @@ class ChunkJob final : public ReadJob {
   KeySelection selection_;
   /// A secondary index serves the filter, which selects no key list.
   bool uses_index_ = false;
+  /// That index or a sample selects the blocks, of which there are probably few.
+  bool selects_blocks_ = false;
   /// One per target.
   std::vector<TabletChunk> chunks_;
 };
@@ -138,9 +141,9 @@ class ChunkJob::Worker final : public ReadWorker {
 
   Result<bool> run_step() override {
     // A step costs a system call, which is more than a tablet that an index excludes does.
-    for (size_t interval_count = 1;; ++interval_count) {
+    for (size_t count = 1;; ++count) {
       Result<bool> is_finished = advance_interval();
-      if (is_finished.value_or(true) || executor_ || interval_count == kStepIntervalCount)
+      if (is_finished.value_or(true) || executor_ || count == kStepIntervalCount)
         return is_finished;
     }
   }
@@ -195,7 +198,7 @@ class ChunkJob::Worker final : public ReadWorker {
           job_.plan_, interval_row_count_ == 1
                           ? std::max(job_.get_resources().get_max_state_bytes(), kMinRowLimitBytes)
                           : job_.get_max_copied_bytes());
-      if (!job_.uses_index_) {
+      if (!job_.selects_blocks_) {
         cursor_ = target.snapshot->open_cursor({interval_.ranges, interval_.keys});
       } else if (!is_whole_tablet_) {
         open_block_scan(target);
@@ -207,10 +210,10 @@ class ChunkJob::Worker final : public ReadWorker {
     return progress != ScanProgress::kPaused;
   }
 
-  /// Makes the whole selection one interval if an index leaves few blocks of it, because dividing
+  /// Makes the whole selection one interval if few of its blocks are selected, because dividing
   /// it would read the keys of all the others.
   bool try_open_whole_tablet(const ReadTarget& target) {
-    if (!job_.uses_index_ || !may_read_whole_tablet_) return false;
+    if (!job_.selects_blocks_ || !may_read_whole_tablet_) return false;
     interval_ = {.ranges = job_.selection_.ranges};
     open_block_scan(target);
     if (block_scan_->get_progress().unclaimed_cost <= kMaxIntervalRowCount) return true;
@@ -222,7 +225,11 @@ class ChunkJob::Worker final : public ReadWorker {
     RowSelection selection;
     if (interval_.ranges.front() != KeyRange{}) selection.key_ranges = interval_.ranges;
     exec::DirectoryList directories;
-    directories.push_back(target.snapshot->open_directory(selection));
+    directories.push_back(exec::sample_blocks(target.snapshot->open_directory(selection),
+                                              get_scan_plan(*job_.plan_).block_sampling_factor,
+                                              std::rotl(target.tablet_id.value, 32) ^
+                                                  job_.get_input().snapshot.value ^
+                                                  interval_count_++));
     block_worker_.emplace(
         block_scan_.emplace(job_.plan_, std::move(directories), BlockScanOptions()));
   }
@@ -266,10 +273,11 @@ class ChunkJob::Worker final : public ReadWorker {
   size_t target_index_;
   size_t interval_row_count_;
   size_t response_bytes_ = 0;
+  uint64_t interval_count_ = 0;
   KeyInterval interval_;
   /// Absent if the last interval had no block to read.
   std::optional<ScanExecutor> executor_;
-  /// An open interval has either a cursor or, with an index, a block scan.
+  /// An open interval has either a cursor or, with selects_blocks_, a block scan.
   std::unique_ptr<BlockCursor> cursor_;
   std::optional<BlockScan> block_scan_;
   std::optional<BlockScan::Worker> block_worker_;
@@ -301,6 +309,9 @@ Result<std::unique_ptr<ReadWorker>> ChunkJob::prepare_job() {
   };
   uses_index_ = !request_.changes && !selection_.keys && !selection_.is_empty() &&
                 !exec::IndexFilter(get_scan_plan(*plan_).filter, is_indexed).is_empty();
+  selects_blocks_ =
+      uses_index_ || (get_scan_plan(*plan_).block_sampling_factor > 1 && !request_.changes &&
+                      !selection_.keys && !selection_.is_empty());
   for (const ReadTarget& target : targets) {
     chunks_.push_back({target.tablet_id, request_.start_keys[target.request_index]});
   }

@@ -87,6 +87,9 @@ class ScanJob final : public ReadJob {
   /// The CPU time per unit of BlockScan::Progress so far.
   std::chrono::duration<double, std::nano> measure_unit_time() const;
   size_t choose_step_block_count() const;
+  /// Applies ScanPlan::max_result_bytes to a state, unless the result may omit most of it.
+  Result<void> check_state_size(const ScanExecutor& executor) const;
+  Result<void> check_result_size(size_t size_bytes) const;
   Result<void> merge_state(ScanExecutor executor);
 
   const SharedBytes encoded_plan_;
@@ -119,6 +122,7 @@ class ScanJob::Worker final : public ReadWorker {
   Result<bool> run_step() override {
     if (!executor_) executor_.emplace(job_.plan_, job_.get_resources().get_max_state_bytes());
     job_.adjust_worker_count(executor_->get_size_bytes() + get_builder_bytes());
+    RETURN_IF_ERROR(job_.check_state_size(*executor_));
     const size_t step_block_count = job_.choose_step_block_count();
     return block_worker_ ? read_blocks(step_block_count) : read_morsels(step_block_count);
   }
@@ -409,9 +413,26 @@ void ScanJob::raise_worker_count(size_t worker_count) {
   for (; started_count < useful_count; ++started_count) add_worker(std::make_unique<Worker>(*this));
 }
 
+Result<void> ScanJob::check_state_size(const ScanExecutor& executor) const {
+  const ScanPlan& plan = get_scan_plan(*plan_);
+  if (!plan.max_result_bytes || plan.allows_group_pruning || has_whole_groups_) return {};
+  return check_result_size(executor.get_size_bytes());
+}
+
+Result<void> ScanJob::check_result_size(size_t size_bytes) const {
+  constexpr uint64_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);
+  const uint64_t limit_bytes =
+      std::min(get_scan_plan(*plan_).max_result_bytes.value_or(kMaxResultBytes), kMaxResultBytes);
+  if (size_bytes <= limit_bytes) return {};
+  return make_error(ErrorCode::kLimitExceeded,
+                    "the scan's result on one server has {} bytes; the limit is {}", size_bytes,
+                    limit_bytes);
+}
+
 Result<void> ScanJob::merge_state(ScanExecutor executor) {
   // Merging happens outside the lock, so the workers of a large aggregation merge in a tree.
   while (true) {
+    RETURN_IF_ERROR(check_state_size(executor));
     if (!has_whole_groups_) executor.prune_groups(exec::PruningMode::kWhenSkewed);
     std::unique_lock lock(merge_mutex_);
     if (!merged_state_) {
@@ -454,12 +475,7 @@ Result<std::string> ScanJob::encode_response() {
     response.partial_result = SharedBytes(merged_state_->take_partial_result());
     merged_state_.reset();
   }
-  constexpr size_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);
-  if (response.partial_result.get_size() > kMaxResultBytes) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the scan's result on one server has {} bytes; the limit is {}",
-                      response.partial_result.get_size(), kMaxResultBytes);
-  }
+  if (plan_) RETURN_IF_ERROR(check_result_size(response.partial_result.get_size()));
   response.snapshot_wait = input.snapshot_wait;
   response.queue_wait = get_queue_wait();
   response.scan_time = get_elapsed_time() - get_queue_wait();

@@ -3,6 +3,9 @@
 #include <algorithm>
 
 #include "common/data/hidden_key.h"
+#include "common/version_gate.h"
+#include "exec/block_cursor.h"
+#include "exec/plan/plan_features.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/statement_context.h"
@@ -11,6 +14,7 @@
 #include "gateway/read/executor/remote_scan.h"
 #include "gateway/read/executor/row_hash.h"
 #include "gateway/read/translation/comparisons.h"
+#include "protocol/master_client.h"
 
 extern "C" {
 #include <nodes/miscnodes.h>
@@ -21,6 +25,9 @@ namespace {
 
 /// What ANALYZE uses with PostgreSQL's default statistics target.
 constexpr double kSampleRowCount = 30'000;
+/// The rows come from between one and two times this many blocks, whatever the table's size. With
+/// fewer, the equal values of neighboring rows would lower the estimates of distinct values.
+constexpr double kSampleBlockCount = 1024;
 /// A sample ends here if the estimate is far too low, or the rows are wide.
 constexpr uint64_t kMaxSampleRowCount = 300'000;
 constexpr size_t kMaxSampleBytes = 128 << 20;
@@ -55,14 +62,25 @@ NullableDatum parse_sampled_text(const ColumnType& type, std::string_view text) 
 }  // namespace
 
 Result<TableSample> read_table_sample(const TableHandle& table, double row_count_estimate) {
-  TableSample sample{.table = table,
-                     .sampling_factor = static_cast<int64_t>(std::clamp(
-                         row_count_estimate / kSampleRowCount, 1.0, kMaxSamplingFactor))};
+  const auto choose_factor = [](double row_count, double sampled_row_count) {
+    return static_cast<uint32_t>(
+        std::clamp(row_count / sampled_row_count, 1.0, kMaxSamplingFactor));
+  };
   ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {}));
-  if (sample.sampling_factor > 1) {
-    plan.filter =
-        compare_expressions(ExpressionKind::kEqual,
-                            make_row_hash(table->schema, sample.sampling_factor), make_bigint(0));
+  if (get_backend_client()
+          .get_async_client()
+          .get_master_client()
+          .get_version_gate()
+          .is_feature_enabled(kScanBoundsFeature)) {
+    plan.block_sampling_factor =
+        choose_factor(row_count_estimate, kSampleBlockCount * kMaxBlockRows);
+  }
+  const int64_t row_factor =
+      choose_factor(row_count_estimate / plan.block_sampling_factor, kSampleRowCount);
+  TableSample sample{.table = table, .sampling_factor = row_factor * plan.block_sampling_factor};
+  if (row_factor > 1) {
+    plan.filter = compare_expressions(ExpressionKind::kEqual,
+                                      make_row_hash(table->schema, row_factor), make_bigint(0));
   }
   plan.limit = kMaxSampleRowCount;
   const std::unique_ptr<Scanner> scanner = get_backend_client().open_scanner(table, plan, {});

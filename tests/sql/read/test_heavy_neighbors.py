@@ -1,0 +1,55 @@
+"""Large partial results stay on the servers, and the statistics worker yields to DDL."""
+
+from cluster_control import read_peak_resident_bytes, wait_until
+from sql.statements import execute_statements
+
+
+def test_distinct_values_do_not_reach_the_gateway(open_session):
+    row_count = 1_000_000
+    execute_statements(
+        open_session(),
+        "CREATE TABLE orders (id bigint PRIMARY KEY, region int, code text)",
+        f"INSERT INTO orders SELECT i, i % 50, md5(i::text) FROM generate_series(1, {row_count}) i",
+    )
+    session = open_session()
+    query = "SELECT region, count(DISTINCT code) FROM orders WHERE id <= {} GROUP BY 1 ORDER BY 1"
+    assert session.execute(query.format(100)).fetchall() == [(region, 2) for region in range(50)]
+    initial_bytes = read_peak_resident_bytes(session.info.backend_pid)
+
+    rows = session.execute(query.format(row_count)).fetchall()
+
+    assert rows == [(region, row_count // 50) for region in range(50)]
+    # The codes alone have 32 MB.
+    assert read_peak_resident_bytes(session.info.backend_pid) < initial_bytes + 16_000_000
+
+
+def test_ddl_cancels_the_statistics_worker(create_cluster):
+    session = create_cluster(masters=1, tservers=1, memory_limit="1GiB").open_connection()
+    indexes = range(500)
+    columns = ", ".join(f"column_{index} {'int' if index % 3 else 'text'}" for index in indexes)
+    values = ", ".join(f"i * {index} % 1000" for index in indexes)
+    execute_statements(
+        session,
+        f"CREATE TABLE features (id int PRIMARY KEY, {columns})",
+        f"INSERT INTO features SELECT i, {values} FROM generate_series(1, 20000) i",
+        "SET deadlock_timeout = '10ms'",
+    )
+    lock_query = (
+        "SELECT pid FROM pg_locks "
+        "WHERE relation = 'features'::regclass AND mode = 'ShareUpdateExclusiveLock'"
+    )
+    (worker_id,) = wait_until(lambda: session.execute(lock_query).fetchone())
+
+    session.execute("ALTER TABLE features ADD COLUMN addition int")
+
+    statistics_query = "SELECT count(*) FROM pg_stats WHERE tablename = 'features'"
+    assert session.execute(statistics_query).fetchone() == (0,)
+    execute_statements(
+        session,
+        "DROP TABLE features",
+        "CREATE TABLE features (id int PRIMARY KEY)",
+        "INSERT INTO features SELECT generate_series(1, 20000)",
+    )
+    wait_until(lambda: session.execute(statistics_query).fetchone() == (1,))
+    worker_query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'nyala statistics worker'"
+    assert session.execute(worker_query).fetchall() == [(worker_id,)]
