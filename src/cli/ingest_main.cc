@@ -136,6 +136,10 @@ void add_kafka_command(CLI::App& ingest) {
   add_choice_option(command, "--decimal-encoding", decoder.default_encoding.is_base64_decimal,
                     {{"base64", true}, {"string", false}},
                     "Of Debezium's decimals without a schema (default: detected)");
+  add_choice_option(command, "--ambiguous-writes", decoder.may_repeat_deletions,
+                    {{"restore", true}, {"skip", false}},
+                    "For a write of the version that a deletion without one has removed, if that "
+                    "deletion may be a repetition (default: restore)");
   command.add_flag("--ignore-unknown-columns", decoder.ignores_unknown_columns,
                    "Skip the members for which the table has no column");
   command.add_option("--threads", options->thread_count, "The group members of this process")

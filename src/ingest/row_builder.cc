@@ -14,7 +14,7 @@ RowBuilder::RowBuilder(TableHandle table, bool ignores_sql_rules, const TextForm
       schema_(remove_hidden_key(table_->schema)),
       ignores_sql_rules_(ignores_sql_rules),
       ranges_(list_ranges(*table_)),
-      shape_(schema_.columns.size() + 3, 0) {
+      shape_(schema_.columns.size() + 4, 0) {
   for (const ColumnSchema& column : schema_.columns) {
     const bool is_key = schema_.is_key_column(column.id);
     TextFormat column_format = format;
@@ -100,7 +100,9 @@ void RowBuilder::set_stored_value(size_t index, ValueView value) {
 }
 
 Result<WriteSpec> RowBuilder::make_spec() const {
-  WriteSpec spec{.kind = get_kind(), .replaces_equal_tombstone = shape_[cells_.size() + 1] != 0};
+  WriteSpec spec{.kind = get_kind(),
+                 .replaces_equal_tombstone = shape_[cells_.size() + 1] != 0,
+                 .uses_provisional_tombstones = shape_[cells_.size() + 2] != 0};
   RETURN_IF_ERROR(check_keyless_operation(table_->schema, spec.kind));
   for (size_t index = 0; index < cells_.size(); ++index) {
     if (has_value(index) && !cells_[index].is_key)

@@ -31,8 +31,9 @@ class RowBuilder {
   void start_row(OperationKind kind);
   /// Makes the operation an update that rejects its commit if the row is absent.
   void require_existing_row();
-  /// See WriteSpec::replaces_equal_tombstone.
+  /// These two set the flags of WriteSpec.
   void replace_equal_tombstone() { shape_[cells_.size() + 1] = 1; }
+  void use_provisional_tombstones() { shape_[cells_.size() + 2] = 1; }
   /// Converts as `nyala import` does. `text` must stay valid until the row has been added.
   Result<void> set_text(size_t index, std::string_view text);
   Result<void> set_null(size_t index) { return set_value(index, {}); }
@@ -79,8 +80,8 @@ class RowBuilder {
   std::vector<KeyRange> ranges_;
   std::vector<Cell> cells_;
   std::vector<size_t> key_indexes_;
-  /// For each column whether it is set, then requires_existing_row, replaces_equal_tombstone and
-  /// the OperationKind.
+  /// For each column whether it is set, then requires_existing_row, replaces_equal_tombstone,
+  /// uses_provisional_tombstones and the OperationKind.
   std::string shape_;
   size_t counted_bytes_ = 0;
   std::string encoded_key_;

@@ -19,6 +19,8 @@ OutcomeSet find_spec_outcomes(const Schema& schema, const WriteSpec& spec,
   if (may_insert && find_omitted_required_column(schema, spec) != nullptr)
     outcomes = {RowOutcome::kNullViolation};
   if (schema.version_column) outcomes.add_outcome(RowOutcome::kSkipped);
+  if (may_insert && spec.uses_provisional_tombstones && !spec.replaces_equal_tombstone)
+    outcomes.add_outcome(RowOutcome::kConflict);
   if (spec.kind == OperationKind::kInsert) {
     outcomes.add_outcome(RowOutcome::kDuplicateKey);
     return outcomes;

@@ -31,6 +31,8 @@ constexpr uint8_t kHasNegativeZerosFlag = 16;
 constexpr uint8_t kHasMarkFlag = 32;
 /// Since cluster version 6.
 constexpr uint8_t kReplacesEqualTombstoneFlag = 64;
+/// Since cluster version 7.
+constexpr uint8_t kUsesProvisionalTombstonesFlag = 128;
 
 std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
   std::string encoded;
@@ -41,6 +43,7 @@ std::string encode_spec(const WriteSpec& spec, bool has_negative_zeros) {
                         (spec.checks_locks ? kChecksLocksFlag : 0) |
                         (spec.checks_purged_keys ? kChecksPurgedKeysFlag : 0) |
                         (spec.replaces_equal_tombstone ? kReplacesEqualTombstoneFlag : 0) |
+                        (spec.uses_provisional_tombstones ? kUsesProvisionalTombstonesFlag : 0) |
                         (spec.mark.action != MarkAction::kNone ? kHasMarkFlag : 0) |
                         (has_negative_zeros ? kHasNegativeZerosFlag : 0);
   const bool has_extension = flags != 0 || spec.inserted_by;
@@ -85,6 +88,7 @@ void read_spec(ByteReader& reader, WriteSpec& spec, bool& has_negative_zeros) {
   spec.checks_locks = (flags & kChecksLocksFlag) != 0;
   spec.checks_purged_keys = (flags & kChecksPurgedKeysFlag) != 0;
   spec.replaces_equal_tombstone = (flags & kReplacesEqualTombstoneFlag) != 0;
+  spec.uses_provisional_tombstones = (flags & kUsesProvisionalTombstonesFlag) != 0;
   has_negative_zeros = (flags & kHasNegativeZerosFlag) != 0;
   spec.inserted_by = {has_extension ? reader.read_varint() : 0};
   spec.mark = {};

@@ -131,6 +131,10 @@ struct WriteSpec {
   /// An insert or upsert is not skipped for a tombstone of its own version. Requires
   /// kTombstoneReplacementFeature.
   bool replaces_equal_tombstone = false;
+  /// A deletion without a version leaves a provisional tombstone, which a deletion with its version
+  /// replaces. An insert or upsert of that version gives kConflict, and replaces_equal_tombstone
+  /// replaces only such a tombstone. Requires kProvisionalTombstonesFeature.
+  bool uses_provisional_tombstones = false;
   /// If set, an update or delete gives kNotFound for a row that was inserted after this snapshot.
   Timestamp inserted_by;
   /// Ignored outside transactions.

@@ -1,6 +1,7 @@
 // The switches have no default, so a new kind does not compile until it has a feature.
 #include "exec/plan/feature_checks.h"
 
+#include "common/data/provisional_tombstones.h"
 #include "common/data/row_program.h"
 #include "exec/plan/plan_features.h"
 
@@ -136,6 +137,8 @@ Result<void> check_operation_features(const VersionGate& gate, std::string_view 
   while (reader.advance_run()) {
     if (reader.get_spec().replaces_equal_tombstone)
       RETURN_IF_ERROR(gate.check_feature(kTombstoneReplacementFeature));
+    if (reader.get_spec().uses_provisional_tombstones)
+      RETURN_IF_ERROR(gate.check_feature(kProvisionalTombstonesFeature));
     if (!reader.get_spec().program.empty()) {
       ASSIGN_OR_RETURN(const auto program, decode_row_program(reader.get_spec().program));
       RETURN_IF_ERROR(check_program(gate, *program));

@@ -36,6 +36,8 @@ void append_key(ColumnBatch& keys, const ColumnBatch& rows, size_t row) {
 struct KeyVersion {
   int64_t version = INT64_MIN;
   bool has_row = false;
+  /// A deletion with a version has left the tombstone.
+  bool is_final = false;
 };
 using KeyVersions = absl::flat_hash_map<std::string, KeyVersion>;
 
@@ -239,9 +241,11 @@ Result<FailureReasons> find_outdated_deletions(ChangeSink& sink, const TableHand
       if (entry == versions.end()) continue;
       KeyVersion& stored = entry->second;
       const int64_t version = group.find_version(row).value_or(stored.version);
-      if (version > stored.version ||
-          (version == stored.version && (is_deletion || spec.replaces_equal_tombstone))) {
-        stored = {version, !is_deletion};
+      const bool wins_tie = is_deletion || (spec.replaces_equal_tombstone &&
+                                            !(spec.uses_provisional_tombstones && stored.is_final));
+      if (version > stored.version || (version == stored.version && wins_tie)) {
+        stored = {version, !is_deletion,
+                  is_deletion && (group.find_version(row) || stored.is_final)};
       } else if (stored.has_row && deletion_indexes.contains(group.source_indexes[row])) {
         reasons[group.source_indexes[row]] = fmt::format(
             "the row has a higher version than the deletion, which is either outdated or has the "

@@ -52,8 +52,8 @@ MessageDecoder::MessageDecoder(const DecoderTarget& target, const DecoderOptions
 
 Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_t source_index,
                                             ProducerTraits& traits, ChangeBuffer& changes,
-                                            const ColumnValues* earlier_values) {
-  earlier_values_ = earlier_values;
+                                            const MessageCorrection& correction) {
+  correction_ = correction;
   traits_ = &traits;
   has_uncertain_version_ = false;
   const bool is_debezium = options_.format == MessageFormat::kDebezium;
@@ -65,10 +65,10 @@ Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_
     return {};
   } else {
     row_.start_row(OperationKind::kDelete);
-    // The JSON format also has the tombstones of Debezium's ExtractNewRecordState, whose keys are
-    // objects.
+    // Without the feature, the partition's writes will replace every tombstone of their version. So
+    // only Debezium's keys count, which are objects.
     const bool may_be_debezium = is_debezium || message.get_key().value_or("").starts_with('{');
-    if (may_be_debezium && row_.get_schema().version_column) traits.omits_deletion_versions = true;
+    if (may_be_debezium || target_.has_provisional_tombstones) allow_restoration();
   }
   if (const Result<void> decoded = decode_key(message.get_key()); !decoded)
     return add_context(decoded.error(), "the value lacks a key column, and in the message's key");
@@ -150,7 +150,7 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
   row_.start_row(kind);
   const bool is_deletion = kind == OperationKind::kDelete;
   update_key_encodings(payload);
-  if (!is_deletion && traits_->omits_deletion_versions) row_.replace_equal_tombstone();
+  if (!is_deletion) restore_deleted_row();
   std::optional<std::string_view> unknown_name;
   bool has_known_member = false;
   for (const JsonMember& member : payload.members) {
@@ -170,9 +170,9 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
                         : set_cell(*index, member, payload.encodings));
   }
   if (const Schema& schema = row_.get_schema();
-      is_deletion && has_fillers && schema.version_column &&
+      is_deletion && (has_fillers || target_.has_provisional_tombstones) && schema.version_column &&
       !row_.has_value(schema.find_column(schema.version_column) - schema.columns.data())) {
-    traits_->omits_deletion_versions = true;
+    allow_restoration();
   }
   if (!unknown_name || is_deletion || (has_known_member && options_.ignores_unknown_columns))
     return {};
@@ -180,6 +180,25 @@ Result<void> MessageDecoder::decode_row(OperationKind kind, const Payload& paylo
                     quote_excerpt(*unknown_name),
                     has_known_member ? "; add it, or pass --ignore-unknown-columns"
                                      : ", and none for any other member");
+}
+
+void MessageDecoder::allow_restoration() {
+  if (!row_.get_schema().version_column || !options_.may_repeat_deletions) return;
+  traits_->omits_deletion_versions = true;
+  if (target_.has_provisional_tombstones) row_.use_provisional_tombstones();
+}
+
+void MessageDecoder::restore_deleted_row() {
+  if (!traits_->omits_deletion_versions || !options_.may_repeat_deletions ||
+      correction_.is_late_copy.value_or(false)) {
+    return;
+  }
+  if (target_.has_provisional_tombstones) row_.use_provisional_tombstones();
+  // Debezium repeats its events only in their order.
+  if (correction_.is_late_copy.has_value() || options_.format == MessageFormat::kDebezium ||
+      !target_.has_provisional_tombstones) {
+    row_.replace_equal_tombstone();
+  }
 }
 
 Result<void> MessageDecoder::set_deletion_version(size_t index, const JsonMember& member,
@@ -264,8 +283,9 @@ Result<void> MessageDecoder::set_cell(size_t index, const JsonMember& member,
   if (is_unavailable_value(value)) {
     // The message's key may have a key column.
     if (is_key(index)) return {};
-    if (earlier_values_ != nullptr && earlier_values_->contains(index)) {
-      row_.set_stored_value(index, view_value(earlier_values_->at(index)));
+    if (const ColumnValues* values = correction_.earlier_values;
+        values != nullptr && values->contains(index)) {
+      row_.set_stored_value(index, view_value(values->at(index)));
     } else {
       row_.require_existing_row();
     }

@@ -15,6 +15,8 @@ enum class MessageFormat : uint8_t { kJson, kDebezium };
 struct DecoderOptions {
   MessageFormat format = MessageFormat::kJson;
   bool ignores_unknown_columns = false;
+  /// The producer may repeat a deletion without a version, and then the writes that followed it.
+  bool may_repeat_deletions = true;
   /// For Debezium's messages without a schema.
   FieldEncoding default_encoding;
 };
@@ -39,6 +41,16 @@ struct DecoderTarget {
   bool ignores_sql_rules = false;
   /// The present constant default of the version column, or NULL.
   Value default_version;
+  /// kProvisionalTombstonesFeature is enabled.
+  bool has_provisional_tombstones = false;
+};
+
+/// What a rejected commit has shown about one message.
+struct MessageCorrection {
+  /// These replace the message's unavailable values.
+  const ColumnValues* earlier_values = nullptr;
+  /// While this is absent, a write in the JSON format that may be one rejects its commit.
+  std::optional<bool> is_late_copy;
 };
 
 /// For one version of a table, on one thread. docs/guide/ingest-kafka.md defines the formats.
@@ -48,11 +60,10 @@ class MessageDecoder {
   MessageDecoder(const DecoderTarget& target, const DecoderOptions& options);
 
   /// Adds at most one row to `changes`, and updates the `traits` of the message's partition. An
-  /// error is the reason for a dead letter. `earlier_values` replace the message's unavailable
-  /// ones.
+  /// error is the reason for a dead letter.
   Result<void> decode_message(const KafkaMessage& message, uint32_t source_index,
                               ProducerTraits& traits, ChangeBuffer& changes,
-                              const ColumnValues* earlier_values = nullptr);
+                              const MessageCorrection& correction = {});
   /// True if the last message is a deletion whose version may be a default of the source.
   bool has_uncertain_version() const { return has_uncertain_version_; }
   const TableHandle& get_table() const { return row_.get_table(); }
@@ -82,6 +93,9 @@ class MessageDecoder {
   Result<void> set_deletion_version(size_t index, const JsonMember& member, const Payload& payload);
   /// True if `members` has other columns than the key and the version, and each is null or empty.
   bool has_only_fillers(Members members, size_t version_index);
+  /// These two set the flags for a repeated deletion. The first is for one without a version.
+  void allow_restoration();
+  void restore_deleted_row();
   void update_key_encodings(const Payload& payload);
   Result<void> check_unchanged_key(const JsonValue& before, Members after);
   /// Sets the key columns that the value lacks.
@@ -106,7 +120,7 @@ class MessageDecoder {
   PayloadReaders envelope_readers_;
   JsonReader row_reader_;
   /// These three are of the current message.
-  const ColumnValues* earlier_values_ = nullptr;
+  MessageCorrection correction_;
   ProducerTraits* traits_ = nullptr;
   bool has_uncertain_version_ = false;
 };

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <thread>
 
+#include "common/data/provisional_tombstones.h"
+#include "ingest/kafka/late_copies.h"
 #include "ingest/kafka/table_history.h"
 #include "interchange/backup/backup_manifest.h"
 #include "protocol/catalog_read_methods.h"
@@ -69,6 +71,7 @@ Result<void> MessageWriter::adopt_table(Result<TableHandle> table) {
       target_.table->schema.version != current.schema.version) {
     ASSIGN_OR_RETURN(target_.default_version, fetch_default_version(sink_, current));
   }
+  target_.has_provisional_tombstones = sink_.is_feature_enabled(kProvisionalTombstonesFeature);
   target_.table = *std::move(table);
   return {};
 }
@@ -144,10 +147,13 @@ MessageWriter::DecodedBatch MessageWriter::decode_messages(std::span<const Kafka
           entry->first.topic != message.get_topic()) {
         entry = part.positions.find({std::string(message.get_topic()), message.get_partition()});
       }
-      const bool has_values = corrections.values && corrections.values->contains(index);
+      MessageCorrection correction;
+      if (corrections.values && corrections.values->contains(index))
+        correction.earlier_values = &corrections.values->at(index);
+      if (corrections.late_copies)
+        correction.is_late_copy = corrections.late_copies->contains(index);
       Result<void> decoded =
-          decoder.decode_message(message, index, entry->second.traits, part.changes,
-                                 has_values ? &corrections.values->at(index) : nullptr);
+          decoder.decode_message(message, index, entry->second.traits, part.changes, correction);
       if (!decoded) {
         part.reasons[index] = std::move(decoded.error().message);
       } else if (decoder.has_uncertain_version()) {
@@ -204,9 +210,14 @@ Result<SinkResult> MessageWriter::commit_batch(std::span<const KafkaMessage> mes
 Result<void> MessageWriter::add_corrections(std::span<const KafkaMessage> messages,
                                             const DecodedBatch& batch, const SinkResult& rejection,
                                             BatchCorrections& corrections) {
+  if (rejection.rejected_row->outcome == RowOutcome::kConflict && !corrections.late_copies) {
+    ASSIGN_OR_RETURN(corrections.late_copies,
+                     find_late_copies(history_, messages, batch.changes, batch.positions));
+    return {};
+  }
   if (!corrections.values) {
     ASSIGN_OR_RETURN(corrections.values,
-                     value_finder_.find_values(messages, batch.changes, batch.positions));
+                     find_unavailable_values(history_, messages, batch.changes, batch.positions));
     if (!corrections.values->empty()) return {};
   }
   ASSIGN_OR_RETURN(FailureReasons rejected,

@@ -17,7 +17,7 @@ class MessageWriter {
       : context_(context),
         options_(options),
         sink_(sink),
-        value_finder_(context, properties, sink, target_, options.decoder) {}
+        history_(context, properties, sink, target_, options.decoder) {}
 
   /// Must precede write_messages.
   Result<void> open_tables();
@@ -41,6 +41,8 @@ class MessageWriter {
     FailureReasons rejections;
     /// Absent before the first rejection.
     std::optional<RecoveredValues> values;
+    /// Absent before the first rejection by a provisional tombstone.
+    std::optional<std::set<uint32_t>> late_copies;
   };
 
   Result<void> adopt_table(Result<TableHandle> table);
@@ -64,7 +66,7 @@ class MessageWriter {
   const KafkaOptions& options_;
   ChangeSink& sink_;
   DecoderTarget target_;
-  UnavailableValueFinder value_finder_;
+  ChangeHistory history_;
   /// Its callback owns it, so it expires when the request has finished.
   std::weak_ptr<void> pending_refresh_;
   std::chrono::steady_clock::time_point next_notice_time_;

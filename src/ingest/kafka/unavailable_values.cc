@@ -1,15 +1,9 @@
 #include "ingest/kafka/unavailable_values.h"
 
 #include <ranges>
-#include <set>
-
-#include "client/tombstones.h"
 
 namespace nyala {
 namespace {
-
-/// The number of offsets that a search reads at a time.
-constexpr int64_t kSearchOffsetCount = 2'000;
 
 struct Change {
   const KafkaMessage* message = nullptr;
@@ -17,63 +11,26 @@ struct Change {
   size_t row = 0;
 };
 
-TopicPartition get_partition(const KafkaMessage& message) {
-  return {std::string(message.get_topic()), message.get_partition()};
-}
+struct Update {
+  uint32_t message_index = 0;
+  int64_t offset = 0;
+  int64_t version = 0;
+  ColumnValues values;
+};
+/// Those of one partition that still lack values, by their encoded key.
+using PendingUpdates = std::multimap<std::string, Update>;
 
-}  // namespace
-
-Result<RecoveredValues> UnavailableValueFinder::find_values(std::span<const KafkaMessage> messages,
-                                                            const ChangeBuffer& changes,
-                                                            const KafkaPositions& positions) {
-  RecoveredValues result;
-  std::map<TopicPartition, PendingUpdates> partitions;
+/// Removes the `updates` whose key has neither a tombstone of at least their version, nor a
+/// deletion in `changes`. Searching for those could read the whole partition.
+Result<void> remove_unaffected_updates(const ChangeHistory& history, const ChangeBuffer& changes,
+                                       PendingUpdates& updates) {
+  ASSIGN_OR_RETURN(auto versions,
+                   history.fetch_tombstone_versions({std::from_range, updates | std::views::keys}));
   for (const ChangeGroup& group : changes.get_groups()) {
-    if (!group.requires_existing_rows) continue;
-    for (size_t row = 0; row < group.batch.rows.row_count; ++row) {
-      const KafkaMessage& message = messages[group.source_indexes[row]];
-      const TopicPartition partition = get_partition(message);
-      const std::optional<int64_t> version = group.find_version(row);
-      if (!version || !positions.at(partition).traits.omits_deletion_versions) continue;
-      partitions[partition].emplace(
-          encode_key(group.batch.rows, *group.table, row),
-          Update{group.source_indexes[row], message.get_offset(), *version});
-    }
-  }
-  for (auto& [partition, updates] : partitions) {
-    RETURN_IF_ERROR(remove_unaffected_updates(changes, updates));
-    collect_values(partition, messages, changes, updates, result);
-    if (updates.empty()) continue;
-    const int64_t end_offset = std::ranges::find(messages, partition, get_partition)->get_offset();
-    const Result<void> searched =
-        search_partition(partition, end_offset, positions.at(partition).traits, updates, result);
-    // Kafka may have removed the messages meanwhile.
-    if (!searched && searched.error().code != ErrorCode::kNotFound) RETURN_IF_ERROR(searched);
-  }
-  return result;
-}
-
-Result<void> UnavailableValueFinder::remove_unaffected_updates(const ChangeBuffer& changes,
-                                                               PendingUpdates& updates) {
-  const Table& table = *target_.table;
-  ASSIGN_OR_RETURN(ScanPlan plan,
-                   make_projection_plan(table.schema, list_tombstone_columns(table.schema)));
-  const std::set<std::string> keys(std::from_range, updates | std::views::keys);
-  plan.keys.emplace(std::from_range, keys);
-  ASSIGN_OR_RETURN(const ScanResult tombstones, sink_.retry_operation([&] {
-    return sink_.get_client().collect_rows(target_.table, plan, {.changes = kAllTombstones});
-  }));
-  std::map<std::string, int64_t> versions;
-  for (const ColumnBatch& rows : tombstones.batches) {
-    for (size_t row = 0; row < rows.row_count; ++row) {
-      versions[encode_key(rows, table, row)] =
-          rows.columns[table.schema.key_columns.size()].get_int64(row);
-    }
-  }
-  for (const ChangeGroup& group : changes.get_groups()) {
-    if (group.table != target_.table || group.batch.spec.kind != OperationKind::kDelete) continue;
+    if (group.table != history.get_table() || group.batch.spec.kind != OperationKind::kDelete)
+      continue;
     for (size_t row = 0; row < group.batch.rows.row_count; ++row)
-      versions[encode_key(group.batch.rows, table, row)] = INT64_MAX;
+      versions[encode_key(group.batch.rows, *group.table, row)] = INT64_MAX;
   }
   std::erase_if(updates, [&](const auto& entry) {
     const auto tombstone = versions.find(entry.first);
@@ -82,17 +39,18 @@ Result<void> UnavailableValueFinder::remove_unaffected_updates(const ChangeBuffe
   return {};
 }
 
-void UnavailableValueFinder::collect_values(const TopicPartition& partition,
-                                            std::span<const KafkaMessage> messages,
-                                            const ChangeBuffer& changes, PendingUpdates& updates,
-                                            RecoveredValues& result) const {
+/// Takes values from the changes of `partition`, from the last to the first. Moves each update that
+/// reaches a complete row to `result`, and removes each that reaches a deletion.
+void collect_values(const TableHandle& table, const TopicPartition& partition,
+                    std::span<const KafkaMessage> messages, const ChangeBuffer& changes,
+                    PendingUpdates& updates, RecoveredValues& result) {
   std::map<std::string, std::vector<Change>> histories;
   for (const ChangeGroup& group : changes.get_groups()) {
-    if (group.table != target_.table) continue;
+    if (group.table != table) continue;
     for (size_t row = 0; row < group.batch.rows.row_count; ++row) {
       const KafkaMessage& message = messages[group.source_indexes[row]];
       const std::string key = encode_key(group.batch.rows, *group.table, row);
-      if (updates.contains(key) && get_partition(message) == partition)
+      if (updates.contains(key) && get_topic_partition(message) == partition)
         histories[key].push_back({&message, &group, row});
     }
   }
@@ -116,25 +74,40 @@ void UnavailableValueFinder::collect_values(const TopicPartition& partition,
     entry = follow_history(entry->first, entry->second) ? updates.erase(entry) : std::next(entry);
 }
 
-Result<void> UnavailableValueFinder::search_partition(const TopicPartition& partition,
-                                                      int64_t end_offset, ProducerTraits traits,
-                                                      PendingUpdates& updates,
-                                                      RecoveredValues& result) const {
-  ASSIGN_OR_RETURN(const auto consumer, KafkaConsumer::create_consumer(context_, properties_, {}));
-  ASSIGN_OR_RETURN(const int64_t earliest_offset, consumer->fetch_earliest_offset(partition));
-  MessageDecoder decoder(target_, options_);
-  while (!updates.empty() && end_offset > earliest_offset) {
-    const int64_t start_offset = std::max(earliest_offset, end_offset - kSearchOffsetCount);
-    ASSIGN_OR_RETURN(const std::vector<KafkaMessage> messages,
-                     consumer->read_messages(partition, start_offset, end_offset));
-    ChangeBuffer changes;
-    // An invalid message has not changed its row.
-    for (const auto& [index, message] : std::views::enumerate(messages))
-      std::ignore = decoder.decode_message(message, index, traits, changes);
-    collect_values(partition, messages, changes, updates, result);
-    end_offset = start_offset;
+}  // namespace
+
+Result<RecoveredValues> find_unavailable_values(const ChangeHistory& history,
+                                                std::span<const KafkaMessage> messages,
+                                                const ChangeBuffer& changes,
+                                                const KafkaPositions& positions) {
+  RecoveredValues result;
+  std::map<TopicPartition, PendingUpdates> partitions;
+  for (const ChangeGroup& group : changes.get_groups()) {
+    if (!group.requires_existing_rows) continue;
+    for (size_t row = 0; row < group.batch.rows.row_count; ++row) {
+      const KafkaMessage& message = messages[group.source_indexes[row]];
+      const TopicPartition partition = get_topic_partition(message);
+      const std::optional<int64_t> version = group.find_version(row);
+      if (!version || !positions.at(partition).traits.omits_deletion_versions) continue;
+      partitions[partition].emplace(
+          encode_key(group.batch.rows, *group.table, row),
+          Update{group.source_indexes[row], message.get_offset(), *version});
+    }
   }
-  return {};
+  for (auto& [partition, updates] : partitions) {
+    RETURN_IF_ERROR(remove_unaffected_updates(history, changes, updates));
+    const auto visit_messages = [&](std::span<const KafkaMessage> run,
+                                    const ChangeBuffer& run_changes) {
+      collect_values(history.get_table(), partition, run, run_changes, updates, result);
+      return !updates.empty();
+    };
+    if (!visit_messages(messages, changes)) continue;
+    const int64_t end_offset =
+        std::ranges::find(messages, partition, get_topic_partition)->get_offset();
+    RETURN_IF_ERROR(history.search_partition(partition, end_offset, positions.at(partition).traits,
+                                             visit_messages));
+  }
+  return result;
 }
 
 }  // namespace nyala

@@ -116,6 +116,17 @@ class ChangeCursor final : public BlockCursor {
         since ? convert_to_timestamp(make_deletion_flag(later_.get_schema(), since)) : Timestamp();
     ASSIGN_OR_RETURN(changed_rows_, cursor_->read_tombstones(
                                         std::max(sources_->tombstone_time, last_earlier_expiry)));
+    if (last_earlier_expiry > sources_->tombstone_time) {
+      // A provisional tombstone from the timestamp after `since` has that expiry.
+      ASSIGN_OR_RETURN(const RowBitmap tombstones,
+                       cursor_->read_tombstones({last_earlier_expiry.value - 1}));
+      if (tombstones != changed_rows_) {
+        ASSIGN_OR_RETURN(const Vector last_writes, cursor_->read_column(kLastWriteColumnId, {}));
+        const RowBitmap later_rows = select_later_rows(last_writes, row_count_, since);
+        for (size_t word = 0; word < get_word_count(row_count_); ++word)
+          changed_rows_[word] |= tombstones[word] & later_rows[word];
+      }
+    }
     visit_changed_rows([this](size_t row) { labels_[row] = kDeleteChange; });
     return {};
   }

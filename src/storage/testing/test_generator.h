@@ -225,6 +225,7 @@ class WorkloadGenerator {
     spec.locks_skipped_row = random_.draw_bool(0.3);
     // Without a further draw, so that each seed keeps its operations.
     spec.replaces_equal_tombstone = schema.version_column && spec.locks_skipped_row;
+    spec.uses_provisional_tombstones = schema.version_column && recent_timestamp.value % 3 != 0;
     const bool is_delete = spec.kind == OperationKind::kDelete;
     for (const ColumnSchema& column : schema.columns) {
       if (schema.is_key_column(column.id) && column.type.kind == TypeKind::kFloat64 && !is_delete &&

@@ -93,9 +93,9 @@ class TableModel {
     const auto later = entry->second.upper_bound(until);
     if (later == entry->second.begin()) return nullptr;
     const auto& [timestamp, version] = *std::prev(later);
-    return timestamp > since && add_duration(timestamp, schema.tombstone_retention) > until
-               ? &version
-               : nullptr;
+    Timestamp expiry = add_duration(timestamp, schema.tombstone_retention);
+    expiry.value -= provisional_deletions_.count({key, timestamp});
+    return timestamp > since && expiry > until ? &version : nullptr;
   }
 
   /// True if a row with `key` was inserted in (begin, end].
@@ -137,12 +137,23 @@ class TableModel {
   std::map<std::string, Timestamp> insertion_times_;
   std::set<std::pair<std::string, Timestamp>> insertions_;
   std::set<std::pair<std::string, Timestamp>> writes_;
+  std::set<std::pair<std::string, Timestamp>> provisional_deletions_;
   std::map<std::string, Timestamp> lock_times_;
   std::map<std::string, Timestamp> absent_lock_times_;
 
   bool lowers_version(const ModelRow& stored, const ModelRow& row) const {
     const ColumnSchema* column = schema.find_column(schema.version_column);
     return column != nullptr && get_cell(row, *column) < get_cell(stored, *column);
+  }
+
+  /// For an operation with the version of the key's tombstone, which has `outcome` if it wins.
+  RowOutcome decide_tie(const std::string& key, const WriteSpec& spec, RowOutcome outcome) const {
+    const bool is_deletion = spec.kind == OperationKind::kDelete;
+    if (!is_deletion && !spec.uses_provisional_tombstones)
+      return spec.replaces_equal_tombstone ? outcome : RowOutcome::kSkipped;
+    if (!provisional_deletions_.contains({key, deleted_versions.at(key).rbegin()->first}))
+      return RowOutcome::kSkipped;
+    return is_deletion || spec.replaces_equal_tombstone ? outcome : RowOutcome::kConflict;
   }
 
   /// Handles deletions and tombstones.
@@ -163,16 +174,18 @@ class TableModel {
     if (stored == nullptr && has_own_version) {
       const Value* tombstone = find_tombstone(key, {}, timestamp);
       if (is_deletion) outcome = RowOutcome::kDeleted;
-      const bool wins_tie = spec.replaces_equal_tombstone && !is_deletion;
-      if (tombstone != nullptr && (wins_tie ? version < *tombstone : version <= *tombstone))
-        outcome = RowOutcome::kSkipped;
+      if (tombstone != nullptr && version < *tombstone) outcome = RowOutcome::kSkipped;
+      if (tombstone != nullptr && version == *tombstone) outcome = decide_tie(key, spec, outcome);
     } else if (stored != nullptr && outcome == RowOutcome::kDeleted) {
       if (is_null(version)) version = get_cell(*stored, column);
       if (version < get_cell(*stored, column)) outcome = RowOutcome::kSkipped;
     }
     if (outcome != RowOutcome::kDeleted) return;
     deleted_versions[key][timestamp] = version;
-    if (has_own_version) writes_.emplace(key, timestamp);
+    provisional_deletions_.erase({key, timestamp});
+    const bool is_provisional = spec.uses_provisional_tombstones && !has_own_version;
+    if (is_provisional) provisional_deletions_.emplace(key, timestamp);
+    if (has_own_version || is_provisional) writes_.emplace(key, timestamp);
   }
 
   bool has_null_violation(const ModelRow& row) const {

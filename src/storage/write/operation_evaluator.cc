@@ -313,8 +313,11 @@ void Evaluator::add_tombstone_cells(const RowOperation& operation,
   if (is_null(version) && !changed_cells_.empty())
     version = changed_cells_[layout.get_index(column)].value_or(ValueView());
   builder.add_cell(column.id, is_null(version) ? read_latest_cell(operation, column) : version);
-  builder.add_cell(kDeletedColumnId,
-                   make_deletion_flag(layout.get_schema(), convert_to_timestamp(last_write_)));
+  builder.add_cell(
+      kDeletedColumnId,
+      make_deletion_flag(layout.get_schema(), convert_to_timestamp(last_write_), *operation.plan));
+  // Only is_provisional reads it, and gives the same for the earlier write that the store may keep.
+  builder.add_cell(kLastWriteColumnId, last_write_);
 }
 
 void Evaluator::record_change(const RowOperation& operation, RowOutcome outcome,

@@ -180,10 +180,10 @@ void RowMutator::finish_row(RowLocation location) {
 
 void RowMutator::mark_deleted(const RowOperation& operation) {
   set_cell(operation.location, layout_.get_deleted_column(),
-           make_deletion_flag(layout_.get_schema(), caller_timestamp_));
+           make_deletion_flag(layout_.get_schema(), caller_timestamp_, *operation.plan));
   const ValueView version = get_proposed_version(operation);
-  if (is_null(version)) return;
-  set_cell(operation.location, *operation.plan->version_column, version);
+  if (is_null(version) && !operation.plan->is_provisional_deletion()) return;
+  if (!is_null(version)) set_cell(operation.location, *operation.plan->version_column, version);
   // A flush finds the rows of a page's delta by this column.
   set_cell(operation.location, layout_.get_last_write_column(), last_write_);
 }

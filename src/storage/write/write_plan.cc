@@ -42,6 +42,7 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
   if (program != nullptr) add_program(layout);
   add_assignments(layout);
   if (layout.get_schema().version_column) add_version_column(layout);
+  if (reads_provisional_tombstones()) input_columns.push_back(&layout.get_last_write_column());
   for (const ColumnInfo& column :
        checks_row_size ? layout.get_columns() : std::span<ColumnInfo>()) {
     if (get_max_counted_bytes(column.type) != 0) sized_columns.push_back(&column);
@@ -59,7 +60,7 @@ WritePlan::WritePlan(const ColumnLayout& layout, WriteSpec write_spec, bool chec
   live_row_columns = input_columns;
   live_row_columns.push_back(&layout.get_deleted_column());
   if (spec.locks_skipped_row) live_row_columns.push_back(&layout.get_last_lock_column());
-  if (!updates.empty() || spec.is_rewrite || is_versioned_deletion())
+  if (!updates.empty() || spec.is_rewrite || is_provisional_deletion())
     live_row_columns.push_back(&layout.get_last_write_column());
   for (const Action& update : updates) live_row_columns.push_back(update.column);
   for (auto* columns : {&input_columns, &live_row_columns}) {

@@ -41,6 +41,14 @@ struct WritePlan {
   bool is_versioned_deletion() const {
     return spec.kind == OperationKind::kDelete && proposed_version.value_index >= 0;
   }
+  bool is_provisional_deletion() const {
+    return spec.uses_provisional_tombstones && spec.kind == OperationKind::kDelete &&
+           version_column != nullptr && !is_versioned_deletion();
+  }
+  /// True if the outcome can depend on whether a tombstone is provisional.
+  bool reads_provisional_tombstones() const {
+    return is_versioned_deletion() || (may_insert() && spec.uses_provisional_tombstones);
+  }
   /// Returns a value of the input column `column` that decides an operation with `values` as every
   /// value within `bounds` does, if there is one.
   std::optional<int64_t> find_equivalent_cell(const ColumnInfo& column, const ValueBounds& bounds,

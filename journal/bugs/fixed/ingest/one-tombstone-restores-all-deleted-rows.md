@@ -17,6 +17,6 @@
 
 A lost row is worse than a restored one, so a key that either producer could have written counts. A text key gets the documented rules of version columns.
 
-**Cost.** A replay with text keys loses a row, as in 0.5.0. [Both remaining cases](../../open/late-copy-restores-deleted-row.md) are open.
+**Cost.** A replay with text keys loses a row, as in 0.5.0. [Both remaining cases](late-copy-restores-deleted-row.md) are open.
 
 **Test.** `test_tombstone_with_a_text_key_lets_no_late_copy_restore_a_row` in `tests/process/ingest/kafka/test_json_messages.py`.

@@ -8,6 +8,6 @@
 
 **Fix.** It does in both formats. In the JSON format, that [needs an object as the message's key](one-tombstone-restores-all-deleted-rows.md), as Debezium writes it.
 
-**Cost.** A copy of a key's last write that arrives alone after its tombstone now [restores the row](../../open/late-copy-restores-deleted-row.md). A lost row is worse, and a producer that resumes from a checkpoint repeats in order.
+**Cost.** A copy of a key's last write that arrives alone after its tombstone now [restores the row](late-copy-restores-deleted-row.md). A lost row is worse, and a producer that resumes from a checkpoint repeats in order.
 
 **Test.** `test_replayed_tombstone_and_upsert_keep_the_row` in `tests/process/ingest/kafka/test_json_messages.py`.
