@@ -84,6 +84,8 @@ FieldEncoding parse_field_schema(const Json& field) {
   }
   if (const auto value = field.find("default"); value != field.end() && value->is_primitive())
     encoding.default_text = value->is_string() ? value->get<std::string>() : value->dump();
+  encoding.may_replace_null =
+      field.value("optional", false) && !field.value("default", Json()).is_null();
   return encoding;
 }
 

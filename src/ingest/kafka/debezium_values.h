@@ -30,6 +30,8 @@ struct FieldEncoding {
   bool is_from_schema = false;
   /// Set only by a schema: the default of the source's column, as JsonValue::text.
   std::optional<std::string> default_text;
+  /// The field is optional and has a default, which Kafka Connect can write in place of a null.
+  bool may_replace_null = false;
 
   friend bool operator==(const FieldEncoding&, const FieldEncoding&) = default;
 };

@@ -75,6 +75,16 @@ Result<void> MessageDecoder::decode_message(const KafkaMessage& message, uint32_
   return changes.add_row(row_, source_index);
 }
 
+std::set<std::string> MessageDecoder::list_defaulted_columns() {
+  std::set<std::string> names;
+  for (const auto& [schema, encodings] : envelope_readers_.encodings) {
+    for (const auto& [name, encoding] : encodings) {
+      if (encoding.may_replace_null && find_column_index(name)) names.insert(name);
+    }
+  }
+  return names;
+}
+
 Result<MessageDecoder::Payload> MessageDecoder::read_payload(std::string_view text,
                                                              PayloadReaders& readers) const {
   ASSIGN_OR_RETURN(const Members members, readers.outer.read_object(text));
@@ -235,7 +245,9 @@ void MessageDecoder::update_key_encodings(const Payload& payload) {
   if (payload.encodings == nullptr) return;
   for (const auto& [name, encoding] : *payload.encodings) {
     if (!(encoding.time_unit || encoding.scale) || !is_key(find_column_index(name))) continue;
-    (key_encodings[name] = encoding).default_text.reset();
+    FieldEncoding& key_encoding = key_encodings[name] = encoding;
+    key_encoding.default_text.reset();
+    key_encoding.may_replace_null = false;
   }
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "ingest/change_buffer.h"
 #include "ingest/kafka/debezium_values.h"
@@ -66,6 +67,8 @@ class MessageDecoder {
                               const MessageCorrection& correction = {});
   /// True if the last message is a deletion whose version may be a default of the source.
   bool has_uncertain_version() const { return has_uncertain_version_; }
+  /// Returns the columns with FieldEncoding::may_replace_null in the schemas of the recent values.
+  std::set<std::string> list_defaulted_columns();
   const TableHandle& get_table() const { return row_.get_table(); }
 
  private:

@@ -1,5 +1,7 @@
 #include "ingest/kafka/message_writer.h"
 
+#include <fmt/ranges.h>
+
 #include <future>
 #include <ranges>
 #include <thread>
@@ -160,6 +162,7 @@ MessageWriter::DecodedBatch MessageWriter::decode_messages(std::span<const Kafka
         part.uncertain_indexes.insert(index);
       }
     }
+    part.defaulted_columns = decoder.list_defaulted_columns();
     return part;
   };
   std::vector<std::future<DecodedBatch>> parts(part_count);
@@ -178,6 +181,7 @@ MessageWriter::DecodedBatch MessageWriter::decode_messages(std::span<const Kafka
     batch.changes.append_changes(std::move(part.changes));
     batch.reasons.merge(part.reasons);
     batch.uncertain_indexes.merge(part.uncertain_indexes);
+    batch.defaulted_columns.merge(part.defaulted_columns);
     batch.positions = std::move(part.positions);
   }
   return batch;
@@ -243,6 +247,7 @@ Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> m
       return SinkResult{.outcome = SinkOutcome::kFenced, .reason = "a position was replaced"};
     }
     DecodedBatch batch = decode_messages(messages, positions, corrections, part_count);
+    report_defaulted_columns(batch.defaulted_columns);
     // A message is invalid only under a definition that was read after the message.
     if (!batch.reasons.empty() && !std::exchange(is_table_current, true)) {
       RETURN_IF_ERROR(open_tables());
@@ -267,6 +272,15 @@ Result<SinkResult> MessageWriter::write_messages(std::span<const KafkaMessage> m
       return result;
     }
   }
+}
+
+void MessageWriter::report_defaulted_columns(const std::set<std::string>& names) {
+  if (std::ranges::includes(reported_columns_, names)) return;
+  reported_columns_.insert_range(names);
+  context_.report_notice(fmt::format(
+      "the fields {} are optional and have a default, which Kafka Connect sends in place of NULL "
+      "unless its converter and transformations have replace.null.with.default=false",
+      fmt::join(names, ", ")));
 }
 
 void MessageWriter::report_commit(std::span<const KafkaMessage> messages,

@@ -32,6 +32,8 @@ class MessageWriter {
     FailureReasons reasons;
     /// See MessageDecoder::has_uncertain_version.
     std::set<uint32_t> uncertain_indexes;
+    /// See MessageDecoder::list_defaulted_columns.
+    std::set<std::string> defaulted_columns;
     /// With the traits after the messages.
     KafkaPositions positions;
   };
@@ -61,6 +63,7 @@ class MessageWriter {
   Result<void> add_corrections(std::span<const KafkaMessage> messages, const DecodedBatch& batch,
                                const SinkResult& rejection, BatchCorrections& corrections);
   void report_commit(std::span<const KafkaMessage> messages, const FailureReasons& reasons);
+  void report_defaulted_columns(const std::set<std::string>& names);
 
   const IngestContext& context_;
   const KafkaOptions& options_;
@@ -70,6 +73,7 @@ class MessageWriter {
   /// Its callback owns it, so it expires when the request has finished.
   std::weak_ptr<void> pending_refresh_;
   std::chrono::steady_clock::time_point next_notice_time_;
+  std::set<std::string> reported_columns_;
 };
 
 }  // namespace nyala

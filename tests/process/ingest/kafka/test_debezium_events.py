@@ -179,3 +179,21 @@ def test_unsupported_and_ambiguous_events_become_dead_letters(cluster, create_st
     assert stream.list_rows() == []
     for (_, reason), (_, expected) in zip(stream.list_dead_letters(), cases, strict=True):
         assert expected in reason
+
+
+def test_optional_field_with_a_default_is_reported(cluster, create_stream):
+    stream = create_stream(cluster, "(id int PRIMARY KEY, note text, city text, state text)")
+    fields = [
+        {"field": "id", "optional": False},
+        {"field": "note", "optional": True, "default": "none"},
+        {"field": "city", "optional": True},
+        {"field": "state", "optional": False, "default": "new"},
+    ]
+    process = stream.start_ingest("--format=debezium")
+    for key in (1, 2):
+        payload = {"op": "c", "after": {"id": key, "note": None, "city": None, "state": "new"}}
+        schema = {"fields": [{"field": "after", "fields": fields}]}
+        stream.send_messages([{"schema": schema, "payload": payload}])
+        stream.wait_for_commit(process)
+    assert process.read_output().count("the fields note are optional and have a default") == 1
+    assert stream.list_rows() == [(1, None, None, "new"), (2, None, None, "new")]
