@@ -25,6 +25,12 @@ constexpr std::array kFinalErrorCodes = {
     ErrorCode::kResourceExhausted, ErrorCode::kNumericOverflow, ErrorCode::kDivisionByZero,
     ErrorCode::kDatetimeOverflow,  ErrorCode::kStaleCatalog};
 
+bool can_grow(const ScanPlan& plan) {
+  if (!plan.is_aggregation) return !plan.sort_keys.empty() && plan.limit > kMaxSmallRowCount;
+  return !plan.projections.empty() ||
+         std::ranges::contains(plan.aggregates, AggregateKind::kCountDistinct, &Aggregate::kind);
+}
+
 size_t count_values(const Expression& expression) {
   size_t count = expression.values.size();
   for (const Expression& argument : expression.arguments) count += count_values(argument);
@@ -60,10 +66,7 @@ class DistributingScanner final : public Scanner {
         options_(std::move(options)),
         open_scanner_(std::move(open_scanner)),
         timeout_timer_(context.scheduler) {
-    // The simulator's tables are small.
-    plan_.max_result_bytes = context.environment.should_inject_fault("client.small_scan_results")
-                                 ? 0
-                                 : kMaxServerResultBytes;
+    plan_.max_result_bytes = can_grow(plan_) ? kMaxServerResultBytes : 0;
     scanner_ = open_scanner_(plan_, options_);
   }
 
@@ -233,16 +236,14 @@ class BatchCollector {
 
 bool may_need_distribution(const Context& context, const ScanPlan& plan,
                            const ScanOptions& options) {
-  const bool can_grow =
-      plan.is_aggregation
-          ? !plan.projections.empty() ||
-                std::ranges::contains(plan.aggregates, AggregateKind::kCountDistinct,
-                                      &Aggregate::kind)
-          : !plan.sort_keys.empty() && plan.limit > kMaxSmallRowCount;
+  // The simulator distributes some other aggregations, by a bound of 0.
+  if (!can_grow(plan) &&
+      !(plan.is_aggregation && context.environment.should_inject_fault("client.distribute_scan"))) {
+    return false;
+  }
   const bool reads_whole_table = !options.changes && !options.first_tablet.origin_id &&
                                  options.end_tablet == ScanOptions().end_tablet;
-  return can_grow && reads_whole_table && !plan.keys && plan.copy_count == 1 &&
-         !plan.max_result_bytes &&
+  return reads_whole_table && !plan.keys && plan.copy_count == 1 && !plan.max_result_bytes &&
          context.environment.get_version_gate().is_feature_enabled(kScanBoundsFeature) &&
          count_values(plan) <= kMaxValueCount;
 }
