@@ -1,5 +1,5 @@
 // The CPU time of the benchmark's queries on one server of a profile, during its writes,
-// on one thread. It compares plain cursors, a BlockScan, and views with a scan cache at the
+// on one thread. It compares plain cursors, a BlockScan, and one with a scan cache at the
 // same snapshots, and checks that their answers agree. It needs about 3 GB of memory.
 #include <benchmark/benchmark.h>
 
@@ -7,7 +7,6 @@
 #include <numeric>
 
 #include "exec/block_scan.h"
-#include "exec/view_cache.h"
 #include "shipment_stores.h"
 #include "workload/queries.h"
 
@@ -111,26 +110,6 @@ ScanOutcome run_block_scan(const ShipmentStores& server,
   return {executor.take_partial_result(), counters};
 }
 
-struct Caches {
-  ScanCache entries{{.limit_bytes = size_t{192} << 20}};
-  ViewCache views{{.limit_bytes = size_t{192} << 20}};
-};
-
-/// Includes the build of a view.
-ScanOutcome run_cached_scan(const ShipmentStores& server,
-                            const std::shared_ptr<const CompiledPlan>& plan, Timestamp timestamp,
-                            Caches& caches) {
-  std::vector<VersionedRows*> tablets;
-  tablets.reserve(server.stores.size());
-  for (const auto& store : server.stores) tablets.push_back(store.get());
-  ViewCache::Lookup lookup =
-      caches.views.answer_scan(*plan, {tablets, server.schema.version, timestamp},
-                               std::vector<TabletId>(tablets.size()), /*may_prune_groups=*/true);
-  while (lookup.build_worker != nullptr && !lookup.build_worker->run_step()) continue;
-  if (lookup.is_complete) return {std::move(lookup.partial_results[0]), lookup.counters};
-  return run_block_scan(server, plan, timestamp, &caches.entries);
-}
-
 double get_mean(const std::vector<double>& values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
@@ -179,7 +158,7 @@ class DashboardServer {
         scenario.queries_per_second * std::chrono::duration<double>(server_.kBatchInterval).count();
     workload::EventGenerator generator =
         server_.create_generator(profile_.active_share, scenario.is_scattered);
-    Caches caches;
+    ScanCache cache({.limit_bytes = size_t{192} << 20});
     std::map<QueryKind, QuerySamples> samples;
     const size_t batch_count = scenario.duration / ShipmentStores::kBatchInterval;
     double due_query_count = 0;
@@ -196,11 +175,11 @@ class DashboardServer {
         if (kind == QueryKind::kTrack) continue;
         const bool is_compared =
             samples[kind].cached_times.size() % scenario.comparison_interval == 0;
-        run_query(draw_plan(kind, scenario.parameters, next_id), snapshot, caches, is_compared,
+        run_query(draw_plan(kind, scenario.parameters, next_id), snapshot, cache, is_compared,
                   samples[kind]);
       }
     }
-    cache_bytes = caches.entries.get_size_bytes() + caches.views.get_size_bytes();
+    cache_bytes = cache.get_size_bytes();
     return samples;
   }
 
@@ -222,7 +201,7 @@ class DashboardServer {
     return plan;
   }
 
-  void run_query(const ScanPlan& source, Timestamp snapshot, Caches& caches, bool is_compared,
+  void run_query(const ScanPlan& source, Timestamp snapshot, ScanCache& cache, bool is_compared,
                  QuerySamples& samples) {
     const auto plan = check_ok(compile_scan_plan(source, server_.schema));
     ScanOutcome cached;
@@ -230,7 +209,7 @@ class DashboardServer {
     std::string cursor_result;
     std::vector<std::function<void()>> runs{[&] {
       samples.cached_times.push_back(
-          measure_nanoseconds([&] { cached = run_cached_scan(server_, plan, snapshot, caches); }));
+          measure_nanoseconds([&] { cached = run_block_scan(server_, plan, snapshot, &cache); }));
     }};
     if (is_compared) {
       runs.emplace_back([&] {

@@ -38,6 +38,20 @@ struct SharedClientAddresses {
   std::vector<Address> scan_addresses;
 };
 
+/// A client keeps the results of repeated scans current. See docs/internals/views.md.
+struct ViewCacheOptions {
+  /// 0 turns views off.
+  size_t limit_bytes = 256 << 20;
+  /// If set, the limit applies to all clients that share this counter.
+  std::shared_ptr<std::atomic<size_t>> shared_size_bytes;
+  /// The scan of a plan that starts its first view.
+  uint32_t first_build_scan = 4;
+  /// A scan that costs less than this many rows gets no view. With 0, every scan can.
+  uint64_t min_row_count = 64 << 10;
+  /// The rows that a view aims to read ahead of a moving bound.
+  uint64_t margin_row_count = 32 << 10;
+};
+
 struct ClientOptions {
   /// At least one.
   std::vector<Address> master_addresses;
@@ -55,6 +69,7 @@ struct ClientOptions {
   size_t max_prefetch_bytes = 16 << 20;
   /// An aggregation whose merged state is larger fails with kLimitExceeded.
   size_t max_merge_bytes = 1 << 30;
+  ViewCacheOptions views;
   /// The time after its last renewal at which a snapshot lease expires.
   Duration lease_duration = std::chrono::seconds(60);
   /// Allows the writes to which a CHECK constraint or a SQL default applies (Table::sql_rules). It
@@ -96,6 +111,9 @@ struct ClientStatistics {
   uint64_t hedged_tablet_count = 0;
   /// Scans that started again, after waiting for admission by overloaded servers.
   uint64_t delayed_scan_count = 0;
+  /// Views that were started, and scans that a view has answered.
+  uint64_t view_build_count = 0;
+  uint64_t view_hit_count = 0;
 };
 
 class MasterClient;

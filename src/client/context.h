@@ -15,6 +15,7 @@
 #include "client/snapshot/lease.h"
 #include "client/snapshot/timestamp_client.h"
 #include "client/transaction/vote_latency.h"
+#include "client/view/view_cache.h"
 #include "client/write/write_pipeline.h"
 #include "protocol/master_client.h"
 
@@ -135,6 +136,7 @@ struct Context {
   /// The next attempt of each coordinator ID whose earlier attempts have all resolved.
   std::vector<TransactionId> idle_coordinators;
   VoteLatency vote_latency;
+  ViewCache views{*this};
   OperationTable operations;
 };
 

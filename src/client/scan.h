@@ -86,6 +86,8 @@ struct ScanOptions {
   Duration queue_wait{};
   /// The plan probably returns many megabytes, which should not pass through a shared client.
   bool expects_large_result = false;
+  /// If false, the client's views neither answer the scan nor count it.
+  bool allows_views = true;
 };
 
 /// Where the time of a scan went. A row stream reports only snapshot_choice.

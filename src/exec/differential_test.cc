@@ -17,6 +17,7 @@
 #include "exec/testing/plan_generator.h"
 #include "exec/testing/reference_evaluator.h"
 #include "exec/testing/scan_driver.h"
+#include "exec/testing/view_tester.h"
 
 namespace nyala::testing {
 namespace {
@@ -202,41 +203,41 @@ std::map<size_t, Row> draw_updates(const Table& table, Random& random) {
   return rows;
 }
 
-ViewCacheOptions draw_view_options(Random& random) {
-  return {.limit_bytes = size_t{1} << (20 + random.draw_below(6)),
-          .first_build_scan = 1,
-          .margin_row_count = uint64_t{1} << random.draw_below(9),
-          .pruning_mode = exec::PruningMode::kAlways};
+exec::ViewOptions draw_view_options(Random& random) {
+  return {.memory_limit_bytes = size_t{1} << (20 + random.draw_below(6)),
+          .margin_row_count = uint64_t{1} << random.draw_below(9)};
 }
 
-void check_view_scan(const ScanPlan& plan, const Table& table, const BlockLayout& layout,
-                     ViewCache& views, Random& random) {
-  const ReferenceResult expected = execute_reference(plan, table.rows);
-  const BlockScanSetup setup{.layout = &layout, .views = &views};
-  check_result(plan, run_scan(plan, table, {.seed = random(), .block_scan = setup}), expected,
-               /*may_prune_error=*/!expected.has_output_error);
+void update_rows(ViewTester& tester, Random& random) {
+  std::vector<Row> rows = tester.get_table().rows;
+  for (auto& [index, row] : draw_updates(tester.get_table(), random)) rows[index] = std::move(row);
+  if (random.draw_bool(0.3)) rows.push_back(Row(draw_element(rows, random)));
+  if (random.draw_bool(0.3) && rows.size() > 1) rows.pop_back();
+  tester.replace_rows(std::move(rows));
 }
 
-/// Updates rows under a view, and scans the new snapshots and then an earlier one.
-void check_view_updates(const ScanPlan& plan, Table table, BlockLayout layout, Random& random) {
-  ViewCache views(draw_view_options(random));
+void check_view_scan(const ScanPlan& plan, ViewTester& tester) {
+  const std::optional<std::vector<Row>> rows = tester.run_scan(plan);
+  if (!rows) return;
+  const ReferenceResult expected = execute_reference(plan, tester.get_table().rows);
+  check_result(plan, *rows, expected, /*may_prune_error=*/!expected.has_output_error);
+}
+
+/// Updates rows under a view, and at last reverts all updates.
+void check_view_updates(const ScanPlan& plan, const Table& table, Random& random) {
+  ViewTester tester(table, draw_view_options(random), random());
   constexpr int kUpdateCount = 4;
   for (int round = 0; round <= kUpdateCount; ++round) {
     SCOPED_TRACE(fmt::format("update_round={}", round));
-    if (round < kUpdateCount) {
-      update_rows(draw_updates(table, random), table, layout);
-    } else {
-      std::tie(layout.snapshot, table.rows) =
-          *std::next(layout.history.begin(), 1 + random.draw_below(kUpdateCount - 1));
-    }
-    check_view_scan(plan, table, layout, views, random);
+    round < kUpdateCount ? update_rows(tester, random) : tester.replace_rows(table.rows);
+    tester.defers_loads = random.draw_bool(0.3);
+    check_view_scan(plan, tester);
   }
 }
 
 /// Adds one or two bounds to the plan's filter, and moves them between scans while rows change.
-void check_moving_bounds(ScanPlan plan, Table table, BlockLayout layout, Random& random) {
+void check_moving_bounds(ScanPlan plan, Table table, Random& random) {
   using enum ExpressionKind;
-  ViewCache views(draw_view_options(random));
   std::vector<Expression> conjuncts;
   const size_t bound_count = 1 + random.draw_below(2);
   while (conjuncts.size() < bound_count) {
@@ -252,15 +253,17 @@ void check_moving_bounds(ScanPlan plan, Table table, BlockLayout layout, Random&
   }
   if (plan.filter) conjuncts.push_back(*plan.filter);
   plan.filter = make_predicate(kAnd, std::move(conjuncts));
+  ViewTester tester(table, draw_view_options(random), random());
   const size_t first_row = random.draw_below(table.rows.size());
   for (int round = 0; round < 8; ++round) {
     for (Expression& bound : std::span(plan.filter->arguments).first(bound_count)) {
       const Row& row = table.rows[(first_row + random.draw_below(4)) % table.rows.size()];
       bound.arguments[1].values[0] = row[bound.arguments[0].column.value - 1];
     }
-    if (round > 1) update_rows(draw_updates(table, random), table, layout);
+    if (round > 1) update_rows(tester, random);
+    tester.defers_loads = random.draw_bool(0.3);
     SCOPED_TRACE(fmt::format("bound_round={} {}", round, format_plan(plan)));
-    check_view_scan(plan, table, layout, views, random);
+    check_view_scan(plan, tester);
   }
 }
 
@@ -288,10 +291,10 @@ bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
                  run_scan(plan, table, {.seed = cache_random(), .block_scan = {{&layout, &cache}}}),
                  expected, /*may_prune_error=*/!expected.has_output_error);
   }
-  if (plan.is_aggregation && !table.rows.empty() && table.rows.size() <= kMaxUpdatedTableRowCount) {
-    const BlockLayout view_layout{.block_row_count = layout.block_row_count};
-    check_view_updates(plan, table, view_layout, cache_random);
-    check_moving_bounds(plan, table, view_layout, cache_random);
+  if (exec::is_viewable_plan(plan) && !table.rows.empty() &&
+      table.rows.size() <= kMaxUpdatedTableRowCount) {
+    check_view_updates(plan, table, cache_random);
+    check_moving_bounds(plan, table, cache_random);
   }
   return !has_error;
 }

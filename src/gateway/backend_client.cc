@@ -69,6 +69,7 @@ ConnectOptions make_direct_options() {
       absl::StrSplit(get_settings().master_addresses, ',', absl::SkipEmpty());
   options.client.cluster_pin = {std::shared_ptr<void>(), &get_registration().cluster_id};
   options.client.find_master_addresses = read_master_addresses;
+  options.client.views.limit_bytes = 0;  // Only the scan coordinators have views.
   if (access(gateway_files::kCredentialsDirectory, F_OK) == 0) {
     options.credentials_directory = gateway_files::kCredentialsDirectory;
   }

@@ -12,6 +12,7 @@
 #include "common/process/machine_resources.h"
 #include "gateway/backend_client.h"
 #include "gateway/context/backend_context.h"
+#include "gateway/context/settings.h"
 #include "gateway/data_directory.h"
 #include "gateway/postgres/background_worker.h"
 #include "gateway/shared_state.h"
@@ -57,7 +58,7 @@ class SharedClientThread {
  public:
   SharedClientThread(const ConnectOptions& options, const Address& address)
       : environment_(get_or_throw(
-            create_real_environment({.executor_thread_count = kCpusPerScanThread,
+            create_real_environment({.executor_thread_count = get_available_cpu_count(),
                                      .credentials_directory = options.credentials_directory}))),
         client_(*environment_, options.client) {
     get_or_throw(client_.start_listening(address));
@@ -118,6 +119,10 @@ void run_shared_client() {
   raise_descriptor_limit();
   ConnectOptions options = make_direct_options();
   options.client.avoidance_table = &get_shared_state().avoidance_table;
+  options.client.views = {
+      .limit_bytes = static_cast<size_t>(get_settings().view_cache_kibibytes) << 10,
+      .shared_size_bytes = std::make_shared<std::atomic<size_t>>(),
+      .min_row_count = static_cast<uint64_t>(get_settings().view_min_row_count)};
   // It is not destroyed after an error, when the threads still run.
   auto& threads = *new std::list<SharedClientThread>();
   const SharedClientLayout& layout = get_layout();

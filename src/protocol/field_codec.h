@@ -26,6 +26,10 @@ void visit_fields(auto& codec, MessageOf<Error> auto& value) {
 void visit_fields(auto& codec, MessageOf<IssuedTimestamp> auto& value) {
   codec.code_fields(value.timestamp, value.tablet_id, value.fence_epoch);
 }
+void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
+  codec.code_fields(value.timeout, value.snapshot_mode, value.timestamp, value.schema_version,
+                    value.plan, value.tablets, value.issued, value.is_new_query);
+}
 void visit_fields(auto& codec, MessageOf<TabletError> auto& value) {
   codec.code_fields(value.tablet_id, value.error, value.leader_id, value.leader_address,
                     value.retry_delay, value.first_successor_id);
@@ -64,8 +68,8 @@ class FieldEncoder {
     writer_.write_varint(values.size());
     writer_.write_array(std::span(values.data(), values.size()));
   }
-  template <class Tag>
-  void write_field(TaggedInteger<Tag> value) {
+  template <class Tag, class Integer>
+  void write_field(TaggedInteger<Tag, Integer> value) {
     writer_.write_varint(value.value);
   }
   template <class T>
@@ -131,9 +135,9 @@ class FieldDecoder {
     values.assign(outcomes, outcomes + bytes.size());
     require_condition(std::ranges::all_of(values, is_valid_value<RowOutcome>));
   }
-  template <class Tag>
-  void read_field(TaggedInteger<Tag>& value) {
-    value.value = reader_.read_varint();
+  template <class Tag, class Integer>
+  void read_field(TaggedInteger<Tag, Integer>& value) {
+    read_field(value.value);
   }
   template <class T>
   void read_field(std::optional<T>& value) {

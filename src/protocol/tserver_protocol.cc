@@ -40,10 +40,6 @@ void visit_fields(auto& codec, MessageOf<SnapshotLeaseRequest> auto& value) {
 void visit_fields(auto& codec, MessageOf<SnapshotLeaseResponse> auto& value) {
   codec.code_fields(value.server_clock, value.errors, value.schema_versions);
 }
-void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
-  codec.code_fields(value.timeout, value.snapshot_mode, value.timestamp, value.schema_version,
-                    value.plan, value.tablets, value.issued, value.is_new_query);
-}
 void visit_fields(auto& codec, MessageOf<TabletLeader> auto& value) {
   codec.code_fields(value.tablet_id, value.address);
 }

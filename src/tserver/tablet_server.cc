@@ -19,6 +19,7 @@
 #include "tserver/transaction/aborted_chunk_collector.h"
 #include "tserver/transaction/decision_service.h"
 #include "tserver/transaction/transaction_resolver.h"
+#include "tserver/view/view_service.h"
 #include "tserver/write/write_service.h"
 
 namespace nyala {
@@ -50,12 +51,10 @@ Result<TabletDescriptor> make_descriptor(const pb::TableDefinition& table, Parti
       .key_types = std::move(key_types)};
 }
 
-template <class Cache, class CacheOptions>
-std::unique_ptr<Cache> create_cache(const TabletServerOptions& options, CacheOptions cache_options,
-                                    size_t quarter_count) {
-  cache_options.limit_bytes =
-      options.scan_cache_bytes.value_or(options.memory_limit_bytes / 32) / 4 * quarter_count;
-  return cache_options.limit_bytes != 0 ? std::make_unique<Cache>(cache_options) : nullptr;
+std::unique_ptr<ScanCache> create_scan_cache(const TabletServerOptions& options) {
+  ScanCacheOptions cache_options = options.scan_cache;
+  cache_options.limit_bytes = options.scan_cache_bytes.value_or(options.memory_limit_bytes / 32);
+  return cache_options.limit_bytes != 0 ? std::make_unique<ScanCache>(cache_options) : nullptr;
 }
 
 std::unique_ptr<ClusteredCopies> create_clustered_copies(StorageContext& storage,
@@ -93,8 +92,7 @@ class TabletServer final : public Server, public TabletService {
         budget_(options.memory_limit_bytes, read_resident_bytes_ ? read_resident_bytes_() : 0),
         read_memory_(budget_.get_scan_bytes(),
                      [this] { environment_.get_loop().post_task([this] { balance_memory(); }); }),
-        scan_cache_(create_cache<ScanCache>(options, options.scan_cache, /*quarter_count=*/1)),
-        view_cache_(create_cache<ViewCache>(options, options.view_cache, /*quarter_count=*/3)),
+        scan_cache_(create_scan_cache(options)),
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment,
                                                 budget_.fit_storage_options(options.storage))),
@@ -152,8 +150,8 @@ class TabletServer final : public Server, public TabletService {
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
                            *timestamps_);
     read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
-                          scan_cache_.get(), view_cache_.get(), clustered_copies_.get(), metrics_,
-                          *timestamps_);
+                          scan_cache_.get(), clustered_copies_.get(), metrics_, *timestamps_);
+    view_service_.emplace(rpc_server, *read_service_, registry_);
     exchange_service_.emplace(rpc_server, host, *member_, *read_service_, data_directory_);
     producer_transfer_.emplace(environment_, rpc_server, host, registry_,
                                member_->get_master_client(), member_->get_server_id(),
@@ -323,15 +321,13 @@ class TabletServer final : public Server, public TabletService {
 
   void balance_memory() {
     const NetworkMemoryUsage network = environment_.get_network().get_memory_usage();
-    const MemoryUsage usage{
-        .storage = storage_->get_memory_usage(),
-        .tablet_state_bytes = registry_.get_tablet_state_bytes(),
-        .log_bytes = host_->get_log_memory_bytes(),
-        .scan_bytes = read_memory_.get_used_bytes(),
-        .scan_cache_bytes =
-            scan_cache_ ? scan_cache_->get_size_bytes() + view_cache_->get_size_bytes() : 0,
-        .socket_bytes = network.total_bytes,
-        .throttled_write_bytes = write_service_->get_throttled_bytes()};
+    const MemoryUsage usage{.storage = storage_->get_memory_usage(),
+                            .tablet_state_bytes = registry_.get_tablet_state_bytes(),
+                            .log_bytes = host_->get_log_memory_bytes(),
+                            .scan_bytes = read_memory_.get_used_bytes(),
+                            .scan_cache_bytes = scan_cache_ ? scan_cache_->get_size_bytes() : 0,
+                            .socket_bytes = network.total_bytes,
+                            .throttled_write_bytes = write_service_->get_throttled_bytes()};
     if (read_resident_bytes_) {
       budget_.observe_heap_bytes(read_heap_bytes_(), usage,
                                  environment_.get_loop().get_monotonic_time());
@@ -417,7 +413,6 @@ class TabletServer final : public Server, public TabletService {
   ReadMemory read_memory_;
   /// Null if it is turned off.
   const std::unique_ptr<ScanCache> scan_cache_;
-  const std::unique_ptr<ViewCache> view_cache_;
   TabletServerMetrics metrics_;
   const std::unique_ptr<StorageContext> storage_;
   const std::unique_ptr<ClusteredCopies> clustered_copies_;
@@ -441,6 +436,7 @@ class TabletServer final : public Server, public TabletService {
   std::optional<TimestampSource> timestamps_;
   std::optional<WriteService> write_service_;
   std::optional<ReadService> read_service_;
+  std::optional<ViewService> view_service_;
   std::optional<ExchangeService> exchange_service_;
   std::optional<ProducerTransfer> producer_transfer_;
   std::optional<TransactionResolver> resolver_;

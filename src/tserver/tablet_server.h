@@ -6,7 +6,6 @@
 #include <optional>
 
 #include "exec/cache/scan_cache.h"
-#include "exec/view_cache.h"
 #include "server/server.h"
 #include "storage/clustered_copies.h"
 #include "storage/tablet_store.h"
@@ -23,9 +22,8 @@ struct TabletServerOptions {
   MaintenanceOptions maintenance;
   /// 0 turns the scan cache off. The default is 1/32 of the memory limit, and the maximum is 1/8.
   std::optional<size_t> scan_cache_bytes;
-  /// Their limit_bytes are ignored: they share scan_cache_bytes.
+  /// Its limit_bytes is ignored: it is scan_cache_bytes.
   ScanCacheOptions scan_cache;
-  ViewCacheOptions view_cache;
   /// Its limit_bytes is ignored: it is 1/8 of the memory limit. They are off with the scan cache.
   ClusteredCopyOptions clustered_copies;
   /// Reads and writes that take this long are logged.

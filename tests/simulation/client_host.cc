@@ -28,6 +28,7 @@ void ClientHost::start_process() {
     change_follower_.reset();
     order_prober_.reset();
     ledger_clients_.clear();
+    dashboard_reader_.reset();
     readers_.clear();
     writers_.clear();
     process_.reset();
@@ -47,6 +48,8 @@ void ClientHost::start_process() {
   writers_.emplace_back(*process_, &producer_log_);
   readers_.emplace_back(*process_);
   readers_.emplace_back(*process_);
+  if (hash_bytes(host_name_, workload_.scenario.simulation.seed + 2) % 3 == 0)
+    dashboard_reader_.emplace(*process_);
   order_prober_.emplace(*process_, options_);
   if (hash_bytes(host_name_, workload_.scenario.simulation.seed + 1) % 2 == 0)
     change_follower_.emplace(*process_, host_name_, table_copy_);

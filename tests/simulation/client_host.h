@@ -8,6 +8,7 @@
 #include "client/shared_client.h"
 #include "simulation/cached_route_reader.h"
 #include "simulation/change_follower.h"
+#include "simulation/dashboard_reader.h"
 #include "simulation/ledger_client.h"
 #include "simulation/order_prober.h"
 #include "simulation/query_runner.h"
@@ -47,6 +48,7 @@ class ClientHost {
   std::optional<ClientProcess> process_;
   std::list<Writer> writers_;
   std::list<Reader> readers_;
+  std::optional<DashboardReader> dashboard_reader_;
   std::list<LedgerClient> ledger_clients_;
   std::optional<OrderProber> order_prober_;
   std::optional<ChangeFollower> change_follower_;

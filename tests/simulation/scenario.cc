@@ -35,10 +35,9 @@ void draw_servers(Random& random, Scenario& scenario) {
   scenario.tablet_server.storage.max_rowset_row_count =
       draw_element<size_t>(random, {1, 1, 4, 64}) * scenario.tablet_server.storage.rows_per_block;
   scenario.tablet_server.scan_cache = {.min_block_age = 0s, .entry_row_count = 1};
-  scenario.tablet_server.view_cache = {
-      .first_build_scan = draw_element<uint32_t>(random, {1, 1, 4}),
-      .margin_row_count = 256,
-      .min_shared_row_count = 0};
+  scenario.client.views = {.first_build_scan = draw_element<uint32_t>(random, {1, 1, 4}),
+                           .min_row_count = 0,
+                           .margin_row_count = 16};
   scenario.tablet_server.clustered_copies = {.min_block_count = 0,
                                              .min_miss_count = 0,
                                              .min_distinct_count = 0,

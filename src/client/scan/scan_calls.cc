@@ -64,15 +64,20 @@ Result<void> ReadFanOut::accept_timestamp(Timestamp timestamp) {
                     settings_.timestamp, timestamp);
 }
 
-MergedRead::MergedRead(Context& context, std::vector<RemoteTablet*> tablets,
-                       const ReadSettings& settings, const ScanPlan& plan)
-    : ReadFanOut(context, kScanMethod, std::move(tablets), settings), merger_(context, plan) {}
+PartialResultRead::PartialResultRead(Context& context, std::vector<RemoteTablet*> tablets,
+                                     const ReadSettings& settings, ResultHandler add_result,
+                                     RpcMethod method, RequestEncoder encode_request)
+    : ReadFanOut(context, method, std::move(tablets), settings),
+      add_result_(std::move(add_result)),
+      encode_request_(std::move(encode_request)) {}
 
-std::string MergedRead::encode_request(std::span<const uint32_t> positions, Duration timeout) {
-  return encode_message(make_request(positions, timeout));
+std::string PartialResultRead::encode_request(std::span<const uint32_t> positions,
+                                              Duration timeout) {
+  return encode_request_(make_request(positions, timeout));
 }
 
-Result<std::vector<TabletError>> MergedRead::handle_response(const Result<SharedBytes>& bytes) {
+Result<std::vector<TabletError>> PartialResultRead::handle_response(
+    const Result<SharedBytes>& bytes) {
   ASSIGN_OR_RETURN(auto response, context_.servers.decode_response<ScanResponse>(bytes));
   add_metadata(response);
   ASSIGN_OR_RETURN(const bool is_claimed, claim_tablets(response.covered_tablets));
@@ -84,12 +89,12 @@ Result<std::vector<TabletError>> MergedRead::handle_response(const Result<Shared
         context_.router.observe_leader(*get_tablet_set().tablets[*position], address);
       }
     }
-    RETURN_IF_ERROR(merger_.add_partial_result(response.partial_result));
+    RETURN_IF_ERROR(add_result_(response.partial_result));
   }
   return std::move(response.errors);
 }
 
-void MergedRead::record_timing(const ScanResponse& response) {
+void PartialResultRead::record_timing(const ScanResponse& response) {
   timing_.last_server = get_current_address();
   timing_.retry_delay = get_current_call_start();
   timing_.snapshot_wait = response.snapshot_wait;
@@ -99,6 +104,13 @@ void MergedRead::record_timing(const ScanResponse& response) {
                                       timing_.queue_wait - timing_.scan_time,
                                   Duration());
 }
+
+MergedRead::MergedRead(Context& context, std::vector<RemoteTablet*> tablets,
+                       const ReadSettings& settings, const ScanPlan& plan)
+    : PartialResultRead(
+          context, std::move(tablets), settings,
+          [this](const SharedBytes& result) { return merger_.add_partial_result(result); }),
+      merger_(context, plan) {}
 
 ChunkRead::ChunkRead(Context& context, std::vector<TabletCursor> cursors,
                      const ReadSettings& settings, size_t target_bytes)

@@ -1,6 +1,7 @@
 // The two ways to read tablets: one mergeable partial result per server, or one chunk per tablet.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -50,14 +51,19 @@ class ReadFanOut : public FanOut {
   ReadSettings settings_;
 };
 
-class MergedRead : public ReadFanOut {
+/// For the methods that return a ScanResponse. Each tablet is in exactly one partial result.
+class PartialResultRead : public ReadFanOut {
  public:
-  /// `plan` must outlive the read.
-  MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
-             const ScanPlan& plan);
+  /// An error ends the fan-out.
+  using ResultHandler = std::function<Result<void>(const SharedBytes& partial_result)>;
+  using RequestEncoder = std::function<std::string(ScanRequest)>;
 
-  /// These require that the fan-out has succeeded. See PartialResultMerger.
-  void finish_merge(Callback<MergedRows> on_result) { merger_.finish_merge(std::move(on_result)); }
+  PartialResultRead(Context& context, std::vector<RemoteTablet*> tablets,
+                    const ReadSettings& settings, ResultHandler add_result,
+                    RpcMethod method = kScanMethod,
+                    RequestEncoder encode_request = encode_message<ScanRequest>);
+
+  /// Requires that the fan-out has succeeded.
   const ScanTiming& get_timing() const { return timing_; }
 
  private:
@@ -66,8 +72,22 @@ class MergedRead : public ReadFanOut {
 
   void record_timing(const ScanResponse& response);
 
-  PartialResultMerger merger_;
+  const ResultHandler add_result_;
+  const RequestEncoder encode_request_;
   ScanTiming timing_;
+};
+
+class MergedRead : public PartialResultRead {
+ public:
+  /// `plan` must outlive the read.
+  MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
+             const ScanPlan& plan);
+
+  /// Requires that the fan-out has succeeded. See PartialResultMerger.
+  void finish_merge(Callback<MergedRows> on_result) { merger_.finish_merge(std::move(on_result)); }
+
+ private:
+  PartialResultMerger merger_;
 };
 
 /// The unread rest of one tablet.

@@ -107,7 +107,8 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
 }
 
 Duration TableScanner::get_retry_timeout() const {
-  return options_.timeout.value_or(context_.options.default_timeout);
+  const Duration timeout = options_.timeout.value_or(context_.options.default_timeout);
+  return std::max(timeout - view_wait_, timeout / 4);
 }
 
 // A scan without tablets asks no server that could reveal that the routes are stale.
@@ -200,7 +201,7 @@ void TableScanner::start_scan() {
     result = check_snapshot(*options_.snapshot);
   }
   if (!result) return fail_scan(std::move(result).error());
-  if (forward_scan()) return;
+  if (forward_scan() || read_view()) return;
   issued_ = options_.snapshot && options_.snapshot->issued ? *options_.snapshot->issued
                                                            : IssuedTimestamp{};
   is_new_query_ = false;
@@ -233,6 +234,34 @@ void TableScanner::handle_forwarded_read(ForwardedResult result) {
   timing_ = std::move(result.timing);
   metadata_.add_metadata(result.metadata);
   result.rows ? finish_scan(*std::move(result.rows)) : fail_scan(std::move(result.rows).error());
+}
+
+bool TableScanner::read_view() {
+  if (!std::exchange(options_.allows_views, false) || uses_stream_ ||
+      options_.replica_preference != ReplicaPreference::kLeader) {
+    return false;
+  }
+  ViewCache::Lookup lookup = context_.views.find_view(
+      {bound_plan_->get_routes(), tablets_, plan_, options_.snapshot},
+      [this, start_time = context_.scheduler.get_time()](std::optional<ViewResult> result) {
+        handle_view_result(std::move(result), start_time);
+      });
+  view_token_ = std::move(lookup.token);
+  return is_preparing_ = lookup.is_waiting;
+}
+
+void TableScanner::handle_view_result(std::optional<ViewResult> result, MonotonicTime start_time) {
+  const Duration wait = context_.scheduler.get_time() - start_time;
+  if (!result) {
+    view_wait_ = wait;
+    return start_scan();
+  }
+  timestamp_ = result->timestamp;
+  timing_ = std::move(result->timing);
+  // The round may have begun later than the scan, and the view has worked after it.
+  timing_.queue_wait += std::max(wait - timing_.get_total_time(), Duration());
+  metadata_.add_metadata(result->metadata);
+  finish_scan(std::move(result->rows));
 }
 
 void TableScanner::choose_snapshot() {
@@ -417,6 +446,7 @@ void TableScanner::fail_scan(Error error) {
     if (const auto cause = lease_->find_limit_error()) error.message += ": " + cause->message;
   }
   stop_reading();
+  view_token_.reset();
   merged_result_.reset();
   error_ = add_context(error, describe_scan(*table_)).error();
   deliver_batch();

@@ -11,6 +11,7 @@
 #include "client/scan/scan_calls.h"
 #include "client/shared/forwarded_read.h"
 #include "client/snapshot/latest_snapshot.h"
+#include "client/view/view_read.h"
 
 namespace nyala::client_internal {
 
@@ -54,6 +55,9 @@ class TableScanner : public Scanner {
   void verify_routes(Task on_verified);
   void verify_snapshot_routes();
   void read_verified_routes();
+  /// Returns true if the scan waits for a view.
+  bool read_view();
+  void handle_view_result(std::optional<ViewResult> result, MonotonicTime start_time);
   void choose_snapshot();
   /// Calls start_choice once the leaders' servers admit another query.
   void wait_for_admission();
@@ -90,7 +94,12 @@ class TableScanner : public Scanner {
   ScanTiming timing_;
   ScanMetadata metadata_;
 
-  /// Waiting for the master, for admission or for the choice of the snapshot.
+  /// See ViewCache::Lookup.
+  std::shared_ptr<void> view_token_;
+  /// The time for which a view has delayed the scan without answering it.
+  Duration view_wait_{};
+
+  /// Waiting for the master, for a view, for admission or for the choice of the snapshot.
   bool is_preparing_ = false;
   bool has_replaced_snapshot_ = false;
   /// The master has answered a request for the routes that this scan sent.

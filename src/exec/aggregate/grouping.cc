@@ -37,6 +37,23 @@ void filter_groups(ByteReader& reader, const GroupKeyFilter& filter, size_t grou
   }
 }
 
+/// Writes an interned key with a pool of only the values of `groups`, which may repeat in it.
+void write_key_strings(const KeyEncoder& encoder, const GroupIndex::KeyColumn& column,
+                       std::span<const uint32_t> groups, ByteWriter& writer) {
+  std::vector<int64_t> codes;
+  int64_t string_count = 0;
+  for (const uint32_t group : groups) {
+    codes.push_back(column.null_flags[group] != 0 ? 0 : ++string_count);
+  }
+  writer.write_varint(string_count);
+  for (const uint32_t group : groups) {
+    if (column.null_flags[group] == 0)
+      writer.write_string(encoder.get_string(column.values[group]));
+  }
+  write_group_integers(writer, groups, [&](uint32_t group) { return column.null_flags[group]; });
+  write_integers(writer, codes);
+}
+
 }  // namespace
 
 Grouping::Grouping(std::span<const Expression> keys, size_t memory_limit_bytes)
@@ -139,7 +156,12 @@ void Grouping::write_keys(std::span<const uint32_t> groups, ByteWriter& writer) 
   writer.write_varint(groups.size());
   for (size_t index = 0; index < keys_.size(); ++index) {
     const GroupIndex::KeyColumn& column = index_->get_key_column(index);
-    keys_[index].encoder.write_interned(writer);
+    const KeyEncoder& encoder = keys_[index].encoder;
+    if (encoder.get_interned_count() > 2 * groups.size()) {
+      write_key_strings(encoder, column, groups, writer);
+      continue;
+    }
+    encoder.write_interned(writer);
     if (!column.has_nulls) {
       write_constant_integers(writer, 0);
       write_group_integers(writer, groups, [&](uint32_t group) { return column.values[group]; });

@@ -28,6 +28,7 @@ class KeyEncoder {
   /// Forgets all values but those of `codes`, which it replaces by their new codes. 0 stays 0.
   void keep_codes(std::span<int64_t> codes);
 
+  size_t get_interned_count() const { return pool_.get_string_count(); }
   void write_interned(ByteWriter& writer) const;
   Translation read_interned(ByteReader& reader);
   /// Marks `reader` failed if a code of `valid_rows` is not in `translation`.

@@ -50,6 +50,13 @@ void for_each_slice(size_t element_count, Visit visit) {
   }
 }
 
+/// Returns the row count of an untrusted partial result without aggregation.
+inline uint64_t count_partial_rows(std::string_view partial_result) {
+  ByteReader reader(partial_result);
+  reader.read_fixed<uint8_t>();
+  return reader.read_varint();
+}
+
 /// Returns kCorruption if `reader` has failed.
 Result<void> check_reader(const ByteReader& reader);
 

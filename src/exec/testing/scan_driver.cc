@@ -12,17 +12,6 @@
 namespace nyala::testing {
 namespace {
 
-void append_result(const ScanPlan& plan, const ColumnBatch& batch, std::vector<Row>& rows) {
-  NYALA_CHECK(std::ranges::equal(batch.columns, get_output_types(plan), {}, &Column::get_type));
-  for (size_t index = 0; index < batch.row_count; ++index) {
-    Row& row = rows.emplace_back();
-    for (const Column& column : batch.columns) {
-      NYALA_CHECK(column.get_row_count() == batch.row_count);
-      row.push_back(copy_value(column.get_value(index)));
-    }
-  }
-}
-
 /// Each executor has a worker, and their steps interleave.
 Result<void> run_block_scan(std::shared_ptr<const CompiledPlan> plan, const Table& table,
                             const BlockScanSetup& setup, std::span<ScanExecutor> executors,
@@ -47,44 +36,24 @@ Result<void> run_block_scan(std::shared_ptr<const CompiledPlan> plan, const Tabl
   return {};
 }
 
-/// Interleaves the steps of up to four workers.
-void run_view_build(std::unique_ptr<exec::ViewBuild::Worker> first_worker, Random& random) {
-  std::vector<std::unique_ptr<exec::ViewBuild::Worker>> workers;
-  if (!first_worker->run_step(1)) workers.push_back(std::move(first_worker));
-  while (!workers.empty()) {
-    if (auto worker = workers[0]->get_build().add_worker(1 + random.draw_below(4))) {
-      workers.push_back(std::move(worker));
+}  // namespace
+
+void append_result(const ScanPlan& plan, const ColumnBatch& batch, std::vector<Row>& rows) {
+  NYALA_CHECK(std::ranges::equal(batch.columns, get_output_types(plan), {}, &Column::get_type));
+  for (size_t index = 0; index < batch.row_count; ++index) {
+    Row& row = rows.emplace_back();
+    for (const Column& column : batch.columns) {
+      NYALA_CHECK(column.get_row_count() == batch.row_count);
+      row.push_back(copy_value(column.get_value(index)));
     }
-    const auto worker = std::next(workers.begin(), random.draw_below(workers.size()));
-    if ((*worker)->run_step(1 + random.draw_below(3))) workers.erase(worker);
   }
 }
-
-std::optional<std::string> read_view(const CompiledPlan& plan, const Table& table,
-                                     const BlockScanSetup& setup, Random& random) {
-  TableHistory history(table, *setup.layout);
-  VersionedRows* const tablet = &history;
-  ViewCache::Lookup lookup =
-      setup.views->answer_scan(plan, {{&tablet, 1}, table.schema.version, setup.layout->snapshot},
-                               std::array{TabletId{1}}, random.draw_bool(0.7));
-  if (lookup.build_worker != nullptr) run_view_build(std::move(lookup.build_worker), random);
-  if (setup.counters != nullptr) *setup.counters = lookup.counters;
-  if (!lookup.is_complete) return std::nullopt;
-  return std::move(lookup.partial_results[0]);
-}
-
-}  // namespace
 
 Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, const Table& table,
                                                          ScanOptions options) {
   Random random(options.seed);
   ASSIGN_OR_RETURN(ScanPlan decoded_plan, decode_scan_plan(encode_scan_plan(plan)));
   ASSIGN_OR_RETURN(const auto compiled, compile_scan_plan(std::move(decoded_plan), table.schema));
-  if (options.block_scan && options.block_scan->views != nullptr) {
-    if (auto result = read_view(*compiled, table, *options.block_scan, random)) {
-      return std::vector{*std::move(result)};
-    }
-  }
   std::vector<ScanExecutor> executors;
   do executors.emplace_back(compiled, options.memory_limit_bytes);
   while (random.draw_bool(0.6));

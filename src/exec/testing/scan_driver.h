@@ -6,7 +6,6 @@
 #include "exec/scan_executor.h"
 #include "exec/testing/random_table.h"
 #include "exec/testing/table_directory.h"
-#include "exec/view_cache.h"
 
 namespace nyala::testing {
 
@@ -16,8 +15,6 @@ struct BlockScanSetup {
   ScanCache* cache = nullptr;
   /// If set, it receives BlockScan::get_counters.
   ScanCounters* counters = nullptr;
-  /// If set, it is asked first, and its counters count after a hit. Requires one tablet.
-  ViewCache* views = nullptr;
 };
 
 struct ScanOptions {
@@ -26,6 +23,9 @@ struct ScanOptions {
   size_t memory_limit_bytes = ScanExecutor::kUnlimited;
   std::optional<BlockScanSetup> block_scan;
 };
+
+/// Checks that `batch` has the outputs of `plan`.
+void append_result(const ScanPlan& plan, const ColumnBatch& batch, std::vector<Row>& rows);
 
 /// The plan passes through its codec.
 Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, const Table& table,

@@ -2,21 +2,10 @@
 
 #include <algorithm>
 
-#include "common/data/value_identity.h"
 #include "exec/testing/random_cursor.h"
 #include "exec/testing/reference_evaluator.h"
 
 namespace nyala::testing {
-
-void update_rows(const std::map<size_t, Row>& rows, Table& table, BlockLayout& layout) {
-  layout.history.try_emplace({}, table.rows);
-  layout.snapshot = add_duration(layout.snapshot, std::chrono::milliseconds(10));
-  for (const auto& [index, row] : rows) {
-    table.rows[index] = row;
-    layout.change_times[index / layout.block_row_count] = layout.snapshot;
-  }
-  layout.history[layout.snapshot] = table.rows;
-}
 
 TableDirectory::TableDirectory(const Table& table, const BlockLayout& layout, size_t tablet_index,
                                uint64_t seed)
@@ -67,39 +56,6 @@ void TableDirectory::read_versions(BlockRange range, std::span<const ColumnId>,
 std::unique_ptr<BlockCursor> TableDirectory::open_cursor(BlockRange range, bool) const {
   return std::make_unique<RandomCursor>(table_.schema, get_rows(range), seed_ + range.first_block,
                                         /*has_statistics=*/true);
-}
-
-Result<void> TableHistory::read_changes(uint32_t, Timestamp origin, Timestamp target,
-                                        RowChanges& changes) {
-  if (origin == target) return {};
-  const auto later_version = layout_.history.upper_bound(origin);
-  if (later_version == layout_.history.begin()) {
-    return make_error(ErrorCode::kSnapshotTooOld, "origin={} has no history", origin);
-  }
-  changes.cost += later_version != layout_.history.upper_bound(target) ? 1 : 0;
-  const auto append_row = [&](const Row& row, ColumnBatch& batch) {
-    for (size_t index = 0; index < changes.columns.size(); ++index) {
-      batch.columns[index].append_value(view_value(row[changes.columns[index].value - 1]));
-    }
-    ++batch.row_count;
-  };
-  for (const Row& row : table_.rows) {
-    const Row& old_row = std::prev(later_version)->second[&row - table_.rows.data()];
-    const auto is_unchanged = [](const Value& value, const Value& old_value) {
-      return is_same_value(view_value(value), view_value(old_value));
-    };
-    if (std::ranges::equal(row, old_row, is_unchanged)) continue;
-    append_row(old_row, changes.removed_rows);
-    append_row(row, changes.added_rows);
-    ++changes.cost;
-  }
-  if (changes.cost <= changes.max_cost) return {};
-  return make_error(ErrorCode::kLimitExceeded, "the changes exceed max_cost={}", changes.max_cost);
-}
-
-Result<std::unique_ptr<BlockDirectory>> TableHistory::open_directory(uint32_t,
-                                                                     Timestamp timestamp) {
-  return std::make_unique<TableDirectory>(table_, layout_, 0, timestamp.value);
 }
 
 }  // namespace nyala::testing

@@ -6,7 +6,6 @@
 
 #include "exec/block_directory.h"
 #include "exec/testing/random_table.h"
-#include "exec/versioned_rows.h"
 
 namespace nyala::testing {
 
@@ -19,12 +18,7 @@ struct BlockLayout {
   Timestamp snapshot{1};
   /// By the block's index in the table. The other blocks have never changed.
   std::map<size_t, Timestamp> change_times;
-  /// The table's rows from each timestamp on. There is no history before the first.
-  std::map<Timestamp, std::vector<Row>> history;
 };
-
-/// Replaces the rows of `table` that `rows` has by index, at a new snapshot and with history.
-void update_rows(const std::map<size_t, Row>& rows, Table& table, BlockLayout& layout);
 
 class TableDirectory final : public BlockDirectory {
  public:
@@ -47,23 +41,6 @@ class TableDirectory final : public BlockDirectory {
   const BlockLayout& layout_;
   const uint64_t seed_;
   std::vector<BlockRange> ranges_;
-};
-
-/// A whole table as one tablet. Its snapshots are the layout's current one.
-class TableHistory final : public VersionedRows {
- public:
-  /// Requires a layout with one tablet. The arguments must outlive this object.
-  TableHistory(const Table& table, const BlockLayout& layout) : table_(table), layout_(layout) {}
-
-  uint64_t get_instance_id() const override { return 1; }
-  Result<void> read_changes(uint32_t schema_version, Timestamp origin, Timestamp target,
-                            RowChanges& changes) override;
-  Result<std::unique_ptr<BlockDirectory>> open_directory(uint32_t schema_version,
-                                                         Timestamp timestamp) override;
-
- private:
-  const Table& table_;
-  const BlockLayout& layout_;
 };
 
 }  // namespace nyala::testing

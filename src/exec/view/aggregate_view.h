@@ -1,90 +1,52 @@
-// One aggregation over a set of tablets, which each scan brings to its snapshot and its bounds.
+// One aggregation over a set of tablets, which each scan brings to its bounds.
 #pragma once
 
-#include <memory>
-#include <optional>
-#include <string>
+#include <deque>
 #include <vector>
 
 #include "exec/view/bound_margin.h"
-#include "exec/view/range_reader.h"
 #include "exec/view/retractable_aggregation.h"
-#include "exec/view/view_plan.h"
+#include "exec/view/slice_index.h"
+#include "exec/view/view.h"
 
 namespace nyala::exec {
 
-/// The plans of all calls must have equal keys. After an error, the view is unusable. Not
-/// thread-safe.
-class AggregateView {
+class AggregateView final : public View {
  public:
-  struct Options {
-    size_t memory_limit_bytes = 0;
-    /// See ViewCacheOptions.
-    uint64_t margin_row_count = 0;
-    PruningMode pruning_mode = PruningMode::kWhenSkewed;
-  };
+  AggregateView(const ViewPlan& plan, const ViewOptions& options);
 
-  enum class UpdateOutcome : uint8_t {
-    kUpdated,
-    /// After these two, the view remains usable for other scans.
-    kSnapshotTooOld,
-    kBoundTooFar,
-  };
-
-  AggregateView(const ViewPlan& plan, std::shared_ptr<ChangeFeed> feed, const Options& options);
-
-  /// Returns the blocks of `snapshot` that the view must get.
-  Result<RangeReader> start_build(const TabletSetSnapshot& snapshot);
-  /// See RetractableAggregation::create_part.
-  std::unique_ptr<RetractableAggregation> create_part() const { return aggregation_.create_part(); }
-  /// Adds the next block of `cursor` to `part`, which is thread-safe, or if that is null to the
-  /// view. Returns false at the end of the cursor.
-  Result<bool> add_block(BlockCursor& cursor, RetractableAggregation* part);
-  Result<void> merge_part(const RetractableAggregation& part);
-
-  /// Requires a complete view.
-  Result<UpdateOutcome> update_state(const ViewPlan& plan, const TabletSetSnapshot& snapshot);
-  /// Returns the partial result of the scan's plan, after kUpdated. An error is that of a limit,
-  /// and leaves the view usable.
-  Result<std::string> encode_result(const ViewPlan& plan, bool may_prune_groups) const;
-
-  /// The rows of the blocks that the build reads.
-  uint64_t get_covered_row_count() const { return covered_row_count_; }
-  /// Returns the row versions that were applied since the last call.
-  uint64_t take_applied_row_count() { return std::exchange(applied_row_count_, 0); }
-  size_t get_size_bytes() const;
+  Result<void> add_build_result(std::string_view result) override;
+  Result<void> apply_steps(std::span<const ChangeStep* const> steps) override;
+  Result<ViewAnswer> answer_scan(const ViewPlan& plan) override;
+  Result<void> finish_load(uint64_t load_id, Result<ColumnBatch> rows) override;
+  uint64_t get_covered_row_count() const override { return covered_row_count_; }
+  size_t get_size_bytes() const override;
 
  private:
   struct Bound {
     Expression column;
-    bool is_lower = false;
     BoundMargin margin;
+    /// Of the margin's last load.
+    uint64_t load_id = 0;
   };
 
-  Result<void> apply_steps(const ChangeFeed::StepList& steps);
-  /// Returns false if the bound would pass too many rows.
-  Result<bool> move_bound(size_t index, int64_t position, const TabletSetSnapshot& snapshot);
-  /// Adds the rows of `batch` that have accepted_values in the bounds' columns to pending_rows_.
-  /// The bound at first_index is checked first.
-  Result<void> select_rows(const LabeledBatch& batch, std::span<const Bounds> accepted_values,
-                           size_t first_index, RowSign sign);
-  Result<void> apply_pending_rows(RowSign sign);
+  Result<void> apply_block(const RowBlock& block, RowSign sign);
+  /// Returns the answer if the bound cannot move now.
+  Result<std::optional<ViewAnswer>> move_bound(size_t index, const MovingBound& target);
+  void load_margin(Bound& bound, Bounds values);
   Result<void> finish_update();
-  uint64_t get_max_margin_row_count() const;
+  Result<ColumnBatch> compute_result(const ViewPlan& plan);
+  BoundMargin::Limits get_margin_limits() const;
 
-  const Options options_;
-  const bool has_slices_;
-  const std::shared_ptr<ChangeFeed> feed_;
-  std::shared_ptr<ChangeFeed::Subscription> subscription_;
-  RetractableAggregation aggregation_;
+  const ViewOptions options_;
   /// The kColumn expressions of the plan.
-  std::vector<Expression> columns_;
-  std::vector<Bound> bounds_;
+  const std::vector<Expression> columns_;
+  RetractableAggregation aggregation_;
+  SliceIndex slice_index_;
+  std::deque<Bound> bounds_;
   /// By bound: the values of the rows that aggregation_ has.
   std::vector<Bounds> accepted_values_;
-  RowListCursor pending_rows_;
   uint64_t covered_row_count_ = 0;
-  uint64_t applied_row_count_ = 0;
 };
 
 }  // namespace nyala::exec

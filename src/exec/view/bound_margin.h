@@ -1,56 +1,74 @@
 // The rows near a moving bound, which a view adds or retracts as the bound passes them.
 #pragma once
 
-#include <span>
+#include <absl/functional/function_ref.h>
+
+#include <deque>
+#include <optional>
 #include <vector>
 
-#include "exec/expression/operand.h"
-#include "exec/view/change_feed.h"
-#include "exec/view/row_list_cursor.h"
+#include "exec/view/change_step.h"
 
 namespace nyala::exec {
 
-/// Holds every row whose `column` is in a range of values, whatever the view's filter. Not
-/// thread-safe.
+/// Holds the rows whose `column` is in one range of values, which touches the bound's position. It
+/// grows by one load at a time. Not thread-safe.
 class BoundMargin {
  public:
   struct Limits {
-    /// The rows that the margin aims to have beyond the required ones, at least.
     uint64_t target_row_count = 0;
     uint64_t max_row_count = 0;
-    size_t max_bytes = 0;
-    /// Of the blocks that statistics do not exclude.
-    uint64_t max_scanned_row_count = 0;
   };
 
   /// The arguments are kColumn expressions. `columns` are those of the rows, and include `column`.
-  BoundMargin(Expression column, std::vector<Expression> columns);
+  BoundMargin(const Expression& column, std::span<const Expression> columns, int64_t position);
 
-  bool contains_values(Bounds values) const { return values_.contains_bounds(values); }
-  /// Reads the rows of `required` and some beyond, mostly in the direction of the move. Fails with
-  /// kLimitExceeded if the rows or their blocks are too many.
-  Result<void> load_rows(const TabletSetSnapshot& snapshot, Bounds required, bool is_rising,
-                         const Limits& limits);
-  /// Takes the changes within its range. It gives the range up once they outnumber max_row_count.
-  void apply_changes(const ChangeFeed::DirectedStep& step, uint64_t max_row_count);
+  bool contains_values(Bounds values) const { return get_values().contains_bounds(values); }
+  bool is_loading() const { return loading_segment_.has_value(); }
+  /// False if `values` probably have too many rows.
+  bool can_hold_values(Bounds values, const Limits& limits) const;
 
-  /// The margin's rows are the added ones without the removed ones.
-  const RowChanges& get_rows() const { return rows_; }
+  /// Returns the values to load, so that the bound can pass `passed_values`. Requires !is_loading.
+  Bounds start_load(Bounds passed_values, bool is_rising, const Limits& limits);
+  /// Follows a move of the bound. Returns the values of a load that is due ahead of it, if any.
+  std::optional<Bounds> follow_move(Bounds passed_values, bool is_rising, const Limits& limits);
+  /// `rows` include those at the start of the load, or nothing if they exceeded max_row_count.
+  void finish_load(const std::optional<ColumnBatch>& rows, const Limits& limits);
+
+  /// Takes the changes within its range, which it gives up once they are too many.
+  void apply_step(const ChangeStep& step, const Limits& limits);
+  /// Visits the blocks that may have `values`. The rows are the added ones without the removed.
+  Result<void> visit_blocks(Bounds values,
+                            absl::FunctionRef<Result<void>(const RowBlock&, RowSign)> visit) const;
   size_t get_size_bytes() const;
 
  private:
-  Result<void> read_range(const TabletSetSnapshot& snapshot, Bounds values, const Limits& limits);
-  void copy_rows_in_range(const LabeledBatch& source, ColumnBatch& target) const;
-  void clear_rows();
+  struct Segment {
+    Bounds values;
+    ChangeStep rows;
+    uint64_t row_count = 0;
+  };
 
-  Expression column_;
-  std::vector<Expression> columns_;
-  Bounds values_;
-  RowChanges rows_;
-  /// The values per row in the last range, or 0 before the first.
-  double values_per_row_ = 0;
-  /// Of the last load.
-  uint64_t scanned_row_count_ = 0;
+  Bounds get_values() const;
+  uint64_t count_rows() const;
+  /// Returns how many values the margin should have ahead of a bound that has made this move.
+  Int128 choose_lookahead(Bounds passed_values, const Limits& limits) const;
+  void copy_rows(const RowBlock& source, RowSign sign, Segment& segment) const;
+
+  ColumnId column_id_;
+  std::vector<ColumnId> column_ids_;
+  std::vector<Type> types_;
+  /// Adjacent and ascending.
+  std::deque<Segment> segments_;
+  /// Has the changes since the start of its load.
+  std::optional<Segment> loading_segment_;
+  /// The running load no longer extends segments_.
+  bool is_load_abandoned_ = false;
+  /// The values that the bound has ever passed, and its first position.
+  Bounds visited_values_;
+  /// These are of the last load, or 0 before the first.
+  double rows_per_value_ = 0;
+  double loaded_value_count_ = 0;
 };
 
 }  // namespace nyala::exec

@@ -9,11 +9,9 @@
 #include "exec/expression/operand.h"
 #include "exec/kernels/scratch_arena.h"
 #include "exec/scan_plan.h"
+#include "exec/view/change_step.h"
 
 namespace nyala::exec {
-
-/// 1 adds rows, and -1 retracts them.
-using RowSign = int;
 
 /// Groups are numbered from 1. Between two calls of finish_update, additions and retractions may
 /// have any order. After an error, the state is unusable.
@@ -28,15 +26,15 @@ class RetractableAccumulator {
                                   RowSign sign, ScratchArena& arena) = 0;
   /// Requires that every retracted row has been added.
   virtual Result<void> finish_update() { return {}; }
-  /// Adds group `index + 1` of `other`, which is of the same aggregate, to groups[index]. Requires
-  /// finish_update of both, and an aggregate that is no distinct count.
-  virtual Result<void> merge_state(const RetractableAccumulator& other,
-                                   std::span<const uint32_t> groups) {
-    std::unreachable();
-  }
 
+  // These require finish_update, and ascending `groups`.
   /// Writes the state of `groups`, in the format of the matching Accumulator::write_state.
+  virtual void write_result(std::span<const uint32_t> groups, ByteWriter& writer) const = 0;
+  /// Writes what retractions need too. `groups` are all groups.
   virtual void write_state(std::span<const uint32_t> groups, ByteWriter& writer) const = 0;
+  /// Adds such a state, whose group i + 1 is groups[i] here, in any order. Malformed input fails
+  /// `reader`.
+  virtual Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) = 0;
   /// Of a sum: stores the rounded value of each of `groups`.
   virtual void estimate_values(std::span<const uint32_t> groups, std::span<double> values) const {
     std::unreachable();
@@ -44,10 +42,34 @@ class RetractableAccumulator {
   virtual size_t get_size_bytes() const = 0;
 };
 
-/// True for counts, distinct counts, exact sums and the extremes of numbers.
+/// True for counts, distinct counts, and the sums and extremes of numbers.
 bool is_retractable(const Aggregate& aggregate);
 /// Requires is_retractable(aggregate). Returns null for a count, which needs only its row count.
 std::unique_ptr<RetractableAccumulator> make_retractable_accumulator(const Aggregate& aggregate,
                                                                      size_t memory_limit_bytes);
+
+// The implementations.
+std::unique_ptr<RetractableAccumulator> make_retractable_sum(Type argument_type);
+std::unique_ptr<RetractableAccumulator> make_retractable_extreme(Type argument_type, bool is_max);
+std::unique_ptr<RetractableAccumulator> make_retractable_distinct_count(Type argument_type,
+                                                                        size_t memory_limit_bytes);
+
+/// Adds an untrusted `count` to `total`. Fails `reader` unless the result is a plausible row count.
+inline void merge_count(ByteReader& reader, int64_t count, int64_t& total) {
+  constexpr int64_t kMaxRowCount = int64_t{1} << 60;
+  if (count < 0 || count > kMaxRowCount - total) return reader.mark_failed();
+  total += count;
+}
+
+/// Calls `visit(size_t row, Int128 value)` for each of `rows`.
+template <class Visit>
+void visit_integers(const Operand& values, const RowSet& rows, Visit visit) {
+  if (!values.is_packed()) {
+    return rows.for_each_row([&](size_t row) { visit(row, values.get_wide_integer(row)); });
+  }
+  visit_packed(values, [&](auto get_value) {
+    rows.for_each_row([&](size_t row) { visit(row, get_value(row)); });
+  });
+}
 
 }  // namespace nyala::exec

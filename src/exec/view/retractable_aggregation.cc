@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <queue>
 
 #include "exec/aggregate/aggregate_input.h"
 #include "exec/aggregate/aggregation_state.h"
@@ -116,101 +117,85 @@ Result<void> RetractableAggregation::finish_update() {
   return {};
 }
 
-std::unique_ptr<RetractableAggregation> RetractableAggregation::create_part() const {
-  if (std::ranges::contains(plan_.source.aggregates, AggregateKind::kCountDistinct,
-                            &Aggregate::kind)) {
-    return nullptr;
-  }
-  return std::make_unique<RetractableAggregation>(
-      plan_.source, plan_.projections.size() - keys_.size(), memory_limit_bytes_);
-}
-
-Result<void> RetractableAggregation::merge_aggregation(const RetractableAggregation& other) {
-  std::vector<uint32_t> groups(other.get_group_count());
-  if (groups.empty()) return {};
-  std::ranges::iota(groups, 1);
-  std::string keys;
-  ByteWriter writer(keys);
-  other.grouping_.write_keys(groups, writer);
-  ByteReader reader(keys);
-  groups = grouping_.merge_keys(reader);
-  if (reader.has_failed()) {
-    return make_error(ErrorCode::kUnavailable, "a view cannot merge group_count={}",
-                      other.get_group_count());
-  }
-  RETURN_IF_ERROR(resize_groups());
-  const auto add_counts = [&](const std::vector<int64_t>& source, std::vector<int64_t>& target) {
-    if (source.empty()) return;
-    target.resize(row_counts_.size());
-    for (size_t index = 0; index < groups.size(); ++index)
-      target[groups[index]] += source[index + 1];
-  };
-  add_counts(other.row_counts_, row_counts_);
-  empty_group_count_ = std::ranges::count(std::span(row_counts_).subspan(1), 0);
-  for (size_t index = 0; index < aggregates_.size(); ++index) {
-    const AggregateState& source = other.aggregates_[index];
-    add_counts(source.omitted_counts, aggregates_[index].omitted_counts);
-    if (source.accumulator == nullptr) continue;
-    RETURN_IF_ERROR(aggregates_[index].accumulator->merge_state(*source.accumulator, groups));
-  }
-  return {};
-}
-
-std::vector<uint32_t> RetractableAggregation::list_groups(
-    std::span<const GroupKeyFilter> filters) const {
-  if (keys_.empty()) return {1};
+void RetractableAggregation::write_state(ByteWriter& writer) const {
   std::vector<uint32_t> groups(get_group_count());
-  size_t count = 0;
-  for (uint32_t group = 1; group <= groups.size(); ++group) {
-    groups[count] = group;
-    count += row_counts_[group] != 0 ? 1 : 0;
+  std::ranges::iota(groups, 1);
+  grouping_.write_keys(groups, writer);
+  write_integers(writer, std::span(row_counts_).subspan(1));
+  for (const AggregateState& aggregate : aggregates_) {
+    write_group_integers(writer, groups, [&](uint32_t group) {
+      return row_counts_[group] - count_values(aggregate, group);
+    });
+    if (aggregate.accumulator != nullptr) aggregate.accumulator->write_state(groups, writer);
   }
-  groups.resize(count);
-  for (size_t index = 0; index < filters.size(); ++index) {
-    grouping_.keep_accepted_groups(keys_.size() - filters.size() + index, filters[index], groups);
-  }
-  return groups;
 }
 
-std::string RetractableAggregation::encode_groups(std::vector<uint32_t> groups,
-
-                                                  const ScanPlan* pruned_plan,
-                                                  PruningMode mode) const {
-  PruningRecord record;
-  if (pruned_plan != nullptr) {
-    if (auto kept_groups = record.prune_groups(rank_groups(groups, *pruned_plan), mode)) {
-      for (uint32_t& group : *kept_groups) group = groups[group - 1];
-      groups = *std::move(kept_groups);
+Result<void> RetractableAggregation::merge_state(ByteReader& reader) {
+  const std::vector<uint32_t> groups = grouping_.merge_keys(reader);
+  RETURN_IF_ERROR(check_reader(reader));
+  RETURN_IF_ERROR(resize_groups());
+  const auto merge_counts = [&](std::vector<int64_t>& totals) {
+    const Operand counts = read_integers(reader, groups.size());
+    if (counts.is_constant() && counts.base == 0) return;
+    totals.resize(row_counts_.size());
+    for (size_t index = 0; index < groups.size(); ++index) {
+      merge_count(reader, counts.get_integer(index), totals[groups[index]]);
     }
+  };
+  merge_counts(row_counts_);
+  empty_group_count_ = std::ranges::count(std::span(row_counts_).subspan(1), 0);
+  for (AggregateState& aggregate : aggregates_) {
+    merge_counts(aggregate.omitted_counts);
+    if (aggregate.accumulator == nullptr) continue;
+    RETURN_IF_ERROR(aggregate.accumulator->merge_state(reader, groups));
   }
+  if (!reader.is_at_end()) reader.mark_failed();
+  RETURN_IF_ERROR(check_reader(reader));
+  return check_size(get_size_bytes());
+}
+
+void RetractableAggregation::remove_empty_groups(std::vector<uint32_t>& groups) const {
+  if (keys_.empty() || empty_group_count_ == 0) return;
+  std::erase_if(groups, [&](uint32_t group) { return row_counts_[group] == 0; });
+}
+
+// Rounding to a double keeps the order, apart from ties.
+void RetractableAggregation::keep_top_groups(const ScanPlan& plan,
+                                             std::vector<uint32_t>& groups) const {
+  const uint64_t limit = plan.limit.value();
+  if (groups.size() <= limit) return;
+  const SortKey& key = plan.sort_keys[0];
+  const AggregateState& aggregate = aggregates_[key.output_index - plan.projections.size()];
+  std::vector<double> values(groups.size());
+  if (aggregate.accumulator != nullptr) aggregate.accumulator->estimate_values(groups, values);
+  const double null_value = key.has_nulls_first ? INFINITY : -INFINITY;
+  std::priority_queue<double, std::vector<double>, std::greater<>> top_values;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    const int64_t value_count = count_values(aggregate, groups[index]);
+    if (aggregate.accumulator == nullptr) {
+      values[index] = static_cast<double>(value_count);
+    } else if (value_count == 0) {
+      values[index] = null_value;
+    }
+    if (top_values.size() == limit && values[index] <= top_values.top()) continue;
+    top_values.push(values[index]);
+    if (top_values.size() > limit) top_values.pop();
+  }
+  size_t kept_count = 0;
+  for (size_t index = 0; index < groups.size(); ++index) {
+    if (values[index] >= top_values.top()) groups[kept_count++] = groups[index];
+  }
+  groups.resize(kept_count);
+}
+
+std::string RetractableAggregation::encode_groups(std::span<const uint32_t> groups) const {
   std::string partial_result;
   partial_result.reserve(groups.size() * (keys_.size() + aggregates_.size()) * sizeof(uint32_t));
   ByteWriter writer(partial_result);
   writer.write_fixed(kPartialFormatVersion);
   grouping_.write_keys(groups, writer);
-  if (pruned_plan != nullptr) record.take_record(writer, groups.size());
   for (const AggregateState& aggregate : aggregates_) write_aggregate(aggregate, groups, writer);
   return partial_result;
-}
-
-GroupRanking RetractableAggregation::rank_groups(std::span<const uint32_t> groups,
-                                                 const ScanPlan& plan) const {
-  const SortKey& key = plan.sort_keys[0];
-  const AggregateState& aggregate = aggregates_[key.output_index - plan.projections.size()];
-  GroupRanking ranking{std::vector<double>(groups.size() + 1), key.has_nulls_first,
-                       plan.limit.value()};
-  const std::span values = std::span(ranking.values).subspan(1);
-  if (aggregate.accumulator == nullptr) {
-    std::ranges::transform(groups, values.begin(), [&](uint32_t group) {
-      return static_cast<double>(count_values(aggregate, group));
-    });
-    return ranking;
-  }
-  aggregate.accumulator->estimate_values(groups, values);
-  for (size_t index = 0; index < groups.size() && !aggregate.omitted_counts.empty(); ++index) {
-    if (count_values(aggregate, groups[index]) == 0) values[index] = std::nan("");
-  }
-  return ranking;
 }
 
 void RetractableAggregation::write_aggregate(const AggregateState& aggregate,
@@ -229,7 +214,7 @@ void RetractableAggregation::write_aggregate(const AggregateState& aggregate,
     has_all_values ? write_constant_integers(writer, 1)
                    : write_group_integers(writer, groups, get_flag);
   }
-  aggregate.accumulator->write_state(groups, writer);
+  aggregate.accumulator->write_result(groups, writer);
 }
 
 size_t RetractableAggregation::get_size_bytes() const {

@@ -6,7 +6,6 @@
 #include <string>
 #include <vector>
 
-#include "exec/aggregate/group_pruning.h"
 #include "exec/aggregate/grouping.h"
 #include "exec/expression/batch_evaluator.h"
 #include "exec/plan/block_filter.h"
@@ -28,20 +27,18 @@ class RetractableAggregation {
                            std::span<const Bounds> accepted_values);
   /// Requires that every retracted row has been added. It must precede the functions below.
   Result<void> finish_update();
-  /// Returns an empty aggregation of the same plan, or null if that has a distinct count, whose
-  /// state is as large for a part of the rows as for all. Thread-safe.
-  std::unique_ptr<RetractableAggregation> create_part() const;
-  /// Adds the rows of `other`, which is from create_part.
-  Result<void> merge_aggregation(const RetractableAggregation& other);
+  void write_state(ByteWriter& writer) const;
+  /// Adds the rest of `reader`: an untrusted state with the same group keys and aggregates.
+  Result<void> merge_state(ByteReader& reader);
 
-  /// Returns the groups that have a row and whose last keys pass `filters`, ascending. A plan
-  /// without keys always has its group.
-  std::vector<uint32_t> list_groups(std::span<const GroupKeyFilter> filters) const;
-  /// Returns a partial result with `groups`. If
-  /// `pruned_plan` is not null, the result is pruned for its order and limit.
-  std::string encode_groups(std::vector<uint32_t> groups, const ScanPlan* pruned_plan,
-                            PruningMode mode) const;
+  /// A plan without keys always has its group.
+  void remove_empty_groups(std::vector<uint32_t>& groups) const;
+  /// Keeps a superset of the groups within the limit of `plan`. Requires is_prunable_plan.
+  void keep_top_groups(const ScanPlan& plan, std::vector<uint32_t>& groups) const;
+  /// Returns a partial result with the ascending `groups`.
+  std::string encode_groups(std::span<const uint32_t> groups) const;
 
+  const Grouping& get_grouping() const { return grouping_; }
   const CompiledPlan& get_plan() const { return plan_; }
   /// With the empty ones.
   size_t get_group_count() const { return grouping_.get_group_count(); }
@@ -69,7 +66,6 @@ class RetractableAggregation {
     return row_counts_[group] -
            (aggregate.omitted_counts.empty() ? 0 : aggregate.omitted_counts[group]);
   }
-  GroupRanking rank_groups(std::span<const uint32_t> groups, const ScanPlan& plan) const;
   void write_aggregate(const AggregateState& aggregate, std::span<const uint32_t> groups,
                        ByteWriter& writer) const;
 

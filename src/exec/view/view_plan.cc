@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "exec/expression_builder.h"
 #include "exec/view/retractable_accumulator.h"
 
 namespace nyala::exec {
@@ -11,6 +12,7 @@ using enum ExpressionKind;
 
 /// Further bounds have their constants in the key.
 constexpr size_t kMaxBoundCount = 4;
+constexpr uint64_t kMaxFirstRowCount = 1000;
 
 std::optional<MovingBound> parse_bound(const Expression& conjunct) {
   const bool is_lower = conjunct.kind == kGreater || conjunct.kind == kGreaterOrEqual;
@@ -23,25 +25,60 @@ std::optional<MovingBound> parse_bound(const Expression& conjunct) {
   const auto* constant = std::get_if<int64_t>(conjunct.arguments[1].values.data());
   if (constant == nullptr || *constant == kMinInt64 || *constant == kMaxInt64) return std::nullopt;
   const bool is_after_constant = conjunct.kind == kGreater || conjunct.kind == kLessOrEqual;
-  return MovingBound{&column, is_lower, *constant + (is_after_constant ? 1 : 0)};
+  return MovingBound{&conjunct, &column, is_lower, *constant + (is_after_constant ? 1 : 0)};
+}
+
+/// The first rows of several slices are not among those that a view keeps for one.
+bool has_value_list(const CompiledPlan& plan) {
+  return std::ranges::any_of(plan.conjuncts, [&](NodeIndex index) {
+    const Expression& conjunct = *plan.nodes[index].expression;
+    return conjunct.kind == kIn && conjunct.values.size() != 1;
+  });
+}
+
+void prepend_conjunct(ScanPlan& plan, Expression conjunct) {
+  if (!plan.filter) plan.filter = make_predicate(kAnd, {});
+  if (plan.filter->kind != kAnd) plan.filter = make_predicate(kAnd, {*std::move(plan.filter)});
+  plan.filter->arguments.insert(plan.filter->arguments.begin(), std::move(conjunct));
 }
 
 }  // namespace
 
-bool is_viewable_plan(const CompiledPlan& plan) {
-  const ScanPlan& source = plan.source;
-  return source.is_aggregation && source.allows_scan_cache && !source.keys && source.limit != 0U &&
-         source.copy_count == 1 && plan.conjuncts.size() <= kMaxConjunctCount &&
-         std::ranges::all_of(source.aggregates, is_retractable);
+bool is_viewable_plan(const ScanPlan& plan) {
+  if (!plan.allows_scan_cache || plan.keys || plan.limit == 0U || plan.copy_count != 1)
+    return false;
+  return plan.is_aggregation ? std::ranges::all_of(plan.aggregates, is_retractable)
+                             : !plan.sort_keys.empty() && plan.limit <= kMaxFirstRowCount;
 }
 
-ViewPlan::ViewPlan(const CompiledPlan& plan, bool allows_slicing)
-    : scan_plan_(plan.source), entry_plan_(plan, extract_bounds(plan), allows_slicing) {}
+std::shared_ptr<const ViewPlan> ViewPlan::create_plan(ScanPlan plan, bool allows_slicing) {
+  auto compiled_plan = std::make_unique<const CompiledPlan>(std::move(plan));
+  if (compiled_plan->conjuncts.size() > kMaxConjunctCount) return nullptr;
+  return std::make_shared<const ViewPlan>(std::move(compiled_plan), allows_slicing);
+}
 
-ConjunctSet ViewPlan::extract_bounds(const CompiledPlan& plan) {
+ViewPlan::ViewPlan(std::unique_ptr<const CompiledPlan> plan, bool allows_slicing)
+    : plan_(std::move(plan)),
+      entry_plan_(*plan_, extract_bounds(),
+                  allows_slicing && (plan_->source.is_aggregation || !has_value_list(*plan_))),
+      key_(entry_plan_.encode_key(TableId{})) {
+  ByteWriter writer(key_);
+  writer.write_varint(bounds_.size());
+  for (const MovingBound& bound : bounds_) {
+    writer.write_varint(bound.column->column.value);
+    writer.write_fixed<uint8_t>(bound.is_lower);
+  }
+  if (get_scan_plan().is_aggregation) return;
+  writer.write_varint(get_scan_plan().limit.value());
+  for (const SortKey& key : get_scan_plan().sort_keys) {
+    writer.write_varint(key.output_index << 2 | key.is_descending << 1 | key.has_nulls_first);
+  }
+}
+
+ConjunctSet ViewPlan::extract_bounds() {
   ConjunctSet other_conjuncts = 0;
-  for (size_t index = 0; index < plan.conjuncts.size(); ++index) {
-    const auto bound = parse_bound(*plan.nodes[plan.conjuncts[index]].expression);
+  for (size_t index = 0; index < plan_->conjuncts.size(); ++index) {
+    const auto bound = parse_bound(*plan_->nodes[plan_->conjuncts[index]].expression);
     if (bound && bounds_.size() < kMaxBoundCount) {
       bounds_.push_back(*bound);
     } else {
@@ -51,14 +88,41 @@ ConjunctSet ViewPlan::extract_bounds(const CompiledPlan& plan) {
   return other_conjuncts;
 }
 
-std::string ViewPlan::encode_key() const {
-  std::string key = entry_plan_.encode_key(TableId{});
-  ByteWriter writer(key);
+ScanPlan ViewPlan::make_state_plan() const {
+  ScanPlan plan = entry_plan_.get_plan();
+  plan.is_aggregation = get_scan_plan().is_aggregation;
+  for (const MovingBound& bound : bounds_) plan.projections.push_back(*bound.column);
+  return plan;
+}
+
+ScanPlan ViewPlan::make_build_plan() const {
+  ScanPlan plan = entry_plan_.get_plan();
   for (const MovingBound& bound : bounds_) {
-    writer.write_varint(bound.column->column.value);
-    writer.write_fixed<uint8_t>(bound.is_lower);
+    prepend_conjunct(plan, *bound.conjunct);
   }
-  return key;
+  return plan;
+}
+
+std::vector<Expression> ViewPlan::list_columns() const {
+  std::vector<Expression> columns;
+  for (const Node& node : plan_->nodes) {
+    if (node.expression->kind == kColumn &&
+        !std::ranges::contains(columns, node.expression->column, &Expression::column)) {
+      columns.push_back(*node.expression);
+    }
+  }
+  return columns;
+}
+
+// A constant must be valid for its type, and only the infinities of times are outside its range.
+void restrict_to_values(ScanPlan& plan, const Expression& column, Bounds values) {
+  const IntegerRange range = get_integer_range(column.type);
+  const auto add_comparison = [&](ExpressionKind kind, int64_t value) {
+    const auto constant = static_cast<int64_t>(std::clamp<Int128>(value, range.min, range.max));
+    prepend_conjunct(plan, make_comparison(kind, column, constant));
+  };
+  if (values.min >= range.min) add_comparison(kGreaterOrEqual, values.min);
+  if (values.max <= range.max) add_comparison(kLessOrEqual, values.max);
 }
 
 }  // namespace nyala::exec

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "client/client.h"
 #include "client/transaction.h"
 #include "common/process/machine_resources.h"
 #include "gateway/context/backend_context.h"
@@ -66,6 +67,15 @@ void define_cluster_settings() {
                           "The number of running statements from which new ones wait.", nullptr,
                           &settings.max_active_statements, get_default_statement_limit(), 1,
                           INT_MAX, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "nyala.view_cache_size", "The memory for the maintained results of repeated queries.",
+      nullptr, &settings.view_cache_kibibytes,
+      static_cast<int>(std::min<size_t>(get_available_memory_bytes() / 8 >> 10, INT_MAX)), 0,
+      INT_MAX, PGC_POSTMASTER, GUC_UNIT_KB, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable(
+      "nyala.view_min_rows", "The rows that a repeated query must read to get a maintained result.",
+      nullptr, &settings.view_min_row_count, static_cast<int>(ViewCacheOptions().min_row_count), 0,
+      INT_MAX, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable(
       "nyala.reviewed_ddl_position",
       "The position of the DDL log up to which skipped statements cause no warning.", nullptr,

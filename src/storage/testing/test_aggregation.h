@@ -10,7 +10,8 @@
 #include "common/data/type_categories.h"
 #include "exec/block_scan.h"
 #include "exec/scan_merger.h"
-#include "exec/view_cache.h"
+#include "exec/view/view.h"
+#include "exec/view/view_builder.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_scan.h"
 
@@ -24,16 +25,13 @@ class AggregationChecker {
         cache_(std::make_shared<ScanCache>(ScanCacheOptions{
             .limit_bytes = size_t{16} << 20,
             .min_block_age = std::chrono::milliseconds(random_.draw_bool(0.7) ? 0 : 500),
-            .entry_row_count = uint64_t{1} << random_.draw_below(8)})),
-        views_(std::make_shared<ViewCache>(
-            ViewCacheOptions{.limit_bytes = size_t{64} << 20,
-                             .first_build_scan = 1,
-                             .margin_row_count = uint64_t{4} << random_.draw_below(8)})) {}
+            .entry_row_count = uint64_t{1} << random_.draw_below(8)})) {}
 
   /// Returns a checker for another thread, with the same cache and shapes.
   AggregationChecker share_cache(uint64_t seed) const {
     AggregationChecker checker = *this;
     checker.random_ = Random(seed);
+    checker.views_.clear();
     return checker;
   }
 
@@ -65,16 +63,21 @@ class AggregationChecker {
           << "shape=" << shape;
       cached_row_count += scan.get_counters().cached_row_count;
 
-      VersionedRows* const tablet = &store;
-      const ViewCache::Lookup lookup =
-          views_->answer_scan(*plan, {{&tablet, 1}, schema.version, timestamp},
-                              std::array{TabletId{store.get_instance_id()}},
-                              /*may_prune_groups=*/true);
-      while (lookup.build_worker != nullptr && !lookup.build_worker->run_step()) between_steps();
-      if (!lookup.is_complete) continue;
-      EXPECT_EQ(expected_groups, list_groups(*plan, lookup.partial_results[0]))
-          << "shape=" << shape;
-      corrected_row_count += lookup.counters.corrected_row_count;
+      MaintainedView& view = views_[shape];
+      if (!update_view(view, store, schema, timestamp)) {
+        view = {exec::ViewPlan::create_plan(get_scan_plan(*plan), /*allows_slicing=*/true),
+                schema.version, timestamp};
+        if (!exec::is_viewable_plan(get_scan_plan(*plan)) ||
+            !build_view(view, snapshot, between_steps)) {
+          view.view.reset();
+          continue;
+        }
+      }
+      ScanExecutor reference(check_ok(compile_scan_plan(view.plan->get_scan_plan(), schema)));
+      RETURN_IF_ERROR(reference.consume_blocks(*snapshot.open_cursor()));
+      if (const auto rows = check_ok(view.view->answer_scan(*view.plan)).rows) {
+        EXPECT_EQ(list_groups(reference.take_result()), list_groups(*rows)) << "shape=" << shape;
+      }
     }
     return {};
   }
@@ -83,6 +86,54 @@ class AggregationChecker {
   uint64_t corrected_row_count = 0;
 
  private:
+  struct MaintainedView {
+    std::shared_ptr<const exec::ViewPlan> plan;
+    uint32_t schema_version = 0;
+    Timestamp timestamp;
+    std::shared_ptr<exec::View> view;
+  };
+
+  static Result<void> build_view(MaintainedView& view, const TabletSnapshot& snapshot,
+                                 const std::function<void()>& between_steps) {
+    constexpr size_t kLimitBytes = size_t{16} << 20;
+    exec::DirectoryList directories;
+    directories.push_back(snapshot.open_directory({}));
+    exec::ViewBuilder builder(
+        check_ok(compile_scan_plan(view.plan->make_build_plan(), snapshot.get_schema())),
+        std::move(directories), kLimitBytes);
+    exec::ViewBuilder::Worker worker(builder);
+    for (bool is_finished = false; !is_finished;) {
+      between_steps();
+      ASSIGN_OR_RETURN(is_finished, worker.run_step(16));
+    }
+    view.view = exec::View::create_view(*view.plan, {kLimitBytes});
+    return view.view->add_build_result(builder.encode_result());
+  }
+
+  /// Returns false if the view must be built again.
+  bool update_view(MaintainedView& view, TabletStore& store, const Schema& schema,
+                   Timestamp timestamp) {
+    if (view.view == nullptr || view.schema_version != schema.version || random_.draw_bool(0.05)) {
+      return false;
+    }
+    const std::vector<Expression> columns = view.plan->list_columns();
+    RowChanges changes{.max_cost = UINT64_MAX};
+    for (const Expression& column : columns) {
+      changes.columns.push_back(column.column);
+      changes.added_rows.columns.emplace_back(column.type);
+      changes.removed_rows.columns.emplace_back(column.type);
+    }
+    const Timestamp origin = std::exchange(view.timestamp, timestamp);
+    if (!store.read_changes(schema.version, origin, timestamp, changes)) return false;
+    corrected_row_count += changes.added_rows.row_count + changes.removed_rows.row_count;
+    std::string part;
+    ByteWriter writer(part);
+    exec::write_changed_rows(writer, changes.added_rows, changes.removed_rows);
+    const exec::ChangeStep step =
+        check_ok(exec::decode_change_step(std::array{SharedBytes(std::move(part))}, columns));
+    return view.view->apply_steps(std::array{&step}).has_value();
+  }
+
   /// `shape` selects the columns and operations, and the constants are random.
   ScanPlan draw_plan(const Schema& schema, uint64_t shape) {
     Random shape_random(shape_seed_ + shape);
@@ -117,7 +168,10 @@ class AggregationChecker {
                                                 std::string_view partial_result) {
     ScanMerger merger(get_scan_plan(plan));
     check_ok(merger.add_partial_result(partial_result));
-    const Result<ColumnBatch> result = merger.take_result();
+    return list_groups(merger.take_result());
+  }
+
+  static std::multiset<std::string> list_groups(const Result<ColumnBatch>& result) {
     if (!result && result.error().code == ErrorCode::kNumericOverflow) return {"overflow"};
     const ColumnBatch batch = check_ok(result);
     std::multiset<std::string> groups;
@@ -133,7 +187,8 @@ class AggregationChecker {
   Random random_;
   const uint64_t shape_seed_;
   std::shared_ptr<ScanCache> cache_;
-  std::shared_ptr<ViewCache> views_;
+  /// By shape.
+  std::map<uint64_t, MaintainedView> views_;
 };
 
 }  // namespace nyala::storage::testing

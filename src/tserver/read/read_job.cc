@@ -169,11 +169,7 @@ Result<void> ReadJob::check_call() const {
 Result<bool> ReadJob::start_first_worker(WorkerState& state) {
   queue_wait_ = get_elapsed_time();
   RETURN_IF_ERROR(check_call());
-  if (plan_bytes_ == 0) {
-    if (get_encoded_plan().size() < kLargePlanBytes) {
-      const EarlyOutcome outcome = try_answer_early();
-      if (outcome != EarlyOutcome::kUnanswered) return outcome == EarlyOutcome::kAnswered;
-    }
+  if (plan_bytes_ == 0 && needs_snapshots()) {
     open_snapshots();
     if (input_.targets.empty() && !input_.runs_without_targets) return true;
     ASSIGN_OR_RETURN(const bool is_reserved, reserve_plan_memory());
@@ -353,10 +349,10 @@ Result<void> ReadJob::open_snapshot(ReadTarget& target) const {
   return check_schema_version(target, *input_.schema_version);
 }
 
-Result<void> check_schema_version(const ReadTarget& target, uint32_t expected_version) {
-  const uint32_t version = expected_version < target.min_request_version
-                               ? target.min_request_version
-                               : target.snapshot->get_schema().version;
+Result<void> check_schema_version(const ReadTarget& target, uint32_t store_version,
+                                  uint32_t expected_version) {
+  const uint32_t version =
+      expected_version < target.min_request_version ? target.min_request_version : store_version;
   if (version == expected_version) return {};
   return make_error(
       version < expected_version ? ErrorCode::kReplicaLagging : ErrorCode::kSchemaMismatch,
@@ -382,6 +378,32 @@ void ReadJob::add_counters(const ScanCounters& counters) {
   resources_.metrics.scan_cache_hit_rows.Increment(static_cast<double>(counters.cached_row_count));
   resources_.metrics.scan_cache_corrected_rows.Increment(
       static_cast<double>(counters.corrected_row_count));
+}
+
+ScanResponse ReadJob::make_scan_response() const {
+  ScanResponse response{.server_clock = input_.server_clock,
+                        .snapshot = input_.snapshot,
+                        .errors = input_.errors,
+                        .catalog_commit_time = input_.catalog_commit_time,
+                        .announced_key_bits = input_.announced_key_bits,
+                        .snapshot_wait = input_.snapshot_wait,
+                        .other_leaders = input_.other_leaders};
+  response.covered_tablets.reserve(input_.targets.size());
+  for (const ReadTarget& target : input_.targets) {
+    response.covered_tablets.push_back(target.tablet_id);
+  }
+  return response;
+}
+
+Result<std::string> ReadJob::encode_scan_response(ScanResponse response) const {
+  if (response.partial_result.get_size() > kMaxResultBytes) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the scan's result on one server has {} bytes; the limit is {}",
+                      response.partial_result.get_size(), kMaxResultBytes);
+  }
+  response.queue_wait = get_queue_wait();
+  response.scan_time = get_elapsed_time() - get_queue_wait();
+  return encode_message(response);
 }
 
 void ReadJob::finish_job() {

@@ -9,9 +9,9 @@
 #include <optional>
 #include <vector>
 
+#include "common/limits.h"
 #include "exec/cache/scan_cache.h"
 #include "exec/scan_executor.h"
-#include "exec/view_cache.h"
 #include "io/environment.h"
 #include "protocol/tserver_protocol.h"
 #include "storage/clustered_copies.h"
@@ -30,7 +30,6 @@ struct ReadResources {
   ReadMemory& memory;
   /// Null if they are turned off.
   ScanCache* scan_cache = nullptr;
-  ViewCache* view_cache = nullptr;
   ClusteredCopies* clustered_copies = nullptr;
   ReadQueue short_queue{environment.get_executor(), TaskPriority::kShortScan};
   ReadQueue long_queue{environment.get_executor(), TaskPriority::kLongScan,
@@ -97,8 +96,13 @@ struct ReadInput {
   std::vector<TabletLeader> other_leaders;
 };
 
-/// Returns the error of the tablet unless its opened snapshot has `expected_version`.
-Result<void> check_schema_version(const ReadTarget& target, uint32_t expected_version);
+/// Returns the error of the tablet unless its store's version is the expected one.
+Result<void> check_schema_version(const ReadTarget& target, uint32_t store_version,
+                                  uint32_t expected_version);
+/// The same for its opened snapshot.
+inline Result<void> check_schema_version(const ReadTarget& target, uint32_t expected_version) {
+  return check_schema_version(target, target.snapshot->get_schema().version, expected_version);
+}
 
 /// One thread's share of a job. Its steps run one at a time, on any thread.
 class ReadWorker {
@@ -120,6 +124,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
  public:
   static constexpr Duration kShortScanCpuTime = std::chrono::milliseconds(50);
   static constexpr Duration kMaxEstimatedCpuTime = std::chrono::milliseconds(250);
+  static constexpr uint64_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);
 
   struct Outcome {
     Result<std::string> response;
@@ -162,21 +167,18 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
  protected:
   /// The plan that prepare_job decodes. If it is large, its memory is reserved before that.
   virtual std::string_view get_encoded_plan() const { return {}; }
-  enum class EarlyOutcome : uint8_t {
-    kUnanswered,
-    /// encode_response follows at once.
-    kAnswered,
-    /// The job holds no thread until resume_job, which another thread may already have called.
-    kSuspended,
-  };
-  /// Runs before any snapshot is opened, unless the plan is large, and again after resume_job.
-  virtual EarlyOutcome try_answer_early() { return EarlyOutcome::kUnanswered; }
-  void resume_job() { submit_worker({}); }
+  /// If false, ReadTarget::snapshot stays null, and the job checks the schema versions itself.
+  virtual bool needs_snapshots() const { return true; }
   /// Runs next, and calls estimate_memory. Returns the first worker, which continues in the same
   /// task unless it has to wait for memory, or null if there is nothing to do.
   virtual Result<std::unique_ptr<ReadWorker>> prepare_job() = 0;
   /// Runs after every worker has finished without an error.
   virtual Result<std::string> encode_response() = 0;
+
+  /// Returns a response that covers all targets, without a partial result.
+  ScanResponse make_scan_response() const;
+  /// Adds the times. Errors: kLimitExceeded if the partial result exceeds a message.
+  Result<std::string> encode_scan_response(ScanResponse response) const;
 
   /// Sets what each worker reserves: memory for a block of `columns` and of the key columns if
   /// `reads_keys`, and for a result of `result_bytes`. Of several calls, the largest block counts.

@@ -52,12 +52,12 @@ std::string_view describe_rejection(ErrorCode code) {
 
 ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
                          TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
-                         ViewCache* view_cache, ClusteredCopies* clustered_copies,
-                         TabletServerMetrics& metrics, TimestampSource& timestamps)
+                         ClusteredCopies* clustered_copies, TabletServerMetrics& metrics,
+                         TimestampSource& timestamps)
     : host_(host),
       registry_(registry),
       timestamps_(timestamps),
-      resources_{environment, metrics, memory, scan_cache, view_cache, clustered_copies},
+      resources_{environment, metrics, memory, scan_cache, clustered_copies},
       admission_(environment, rpc_server, metrics),
       warmer_(resources_, host, registry) {
   const auto register_handler = [&](RpcMethod method, auto handler) {

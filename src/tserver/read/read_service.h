@@ -39,8 +39,8 @@ class ReadService {
   /// Registers its handlers with `rpc_server`.
   ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
               TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
-              ViewCache* view_cache, ClusteredCopies* clustered_copies,
-              TabletServerMetrics& metrics, TimestampSource& timestamps);
+              ClusteredCopies* clustered_copies, TabletServerMetrics& metrics,
+              TimestampSource& timestamps);
 
   /// Waits for the snapshot of `request`, whose tablets may be of any tables and schema versions,
   /// and responds with the result of a job, or passes its error to `on_error`. Requires that the
@@ -53,6 +53,13 @@ class ReadService {
                 .create_job = std::move(create_job),
                 .responder = std::move(responder),
                 .on_error = std::move(on_error)});
+  }
+  /// The same for tablets of one table with the schema version of `request`.
+  void start_table_read(ScanRequest request, RpcResponder responder,
+                        std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job) {
+    start_read({.request = std::move(request),
+                .create_job = std::move(create_job),
+                .responder = std::move(responder)});
   }
   ReadResources& get_resources() { return resources_; }
 

@@ -2,16 +2,12 @@
 
 #include <algorithm>
 
-#include "common/limits.h"
-#include "exec/aggregate/aggregation_state.h"
 #include "exec/aggregate/top_groups.h"
 #include "exec/block_scan.h"
 #include "exec/plan/feature_checks.h"
-#include "exec/plan/index_filter.h"
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
-#include "tserver/read/view_build_task.h"
 
 namespace nyala {
 namespace {
@@ -37,8 +33,6 @@ constexpr Duration kMinWorkerCpuTime = std::chrono::microseconds(800);
 constexpr Duration kStartupCpuTime = std::chrono::microseconds(250);
 /// What each byte of a worker's state adds to that, for building and merging another copy.
 constexpr Duration kMergeTimePerByte = std::chrono::nanoseconds(1);
-/// A scan that has waited this long for the build of its view reads the blocks itself.
-constexpr Duration kMaxViewWait = std::chrono::milliseconds(250);
 
 size_t divide_rounding_up(size_t dividend, size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -62,17 +56,11 @@ class ScanJob final : public ReadJob {
   class Worker;
 
   std::string_view get_encoded_plan() const override { return encoded_plan_.get_view(); }
-  EarlyOutcome try_answer_early() override;
   Result<std::unique_ptr<ReadWorker>> prepare_job() override;
   Result<std::string> encode_response() override;
 
   /// Sets plan_ and has_whole_groups_.
   Result<void> compile_plan(const Schema& schema);
-  /// Sets view_lookup_.
-  void read_view(const Schema& schema);
-  /// Returns true if the job is suspended, after which it must not be used.
-  bool wait_for_view();
-  bool is_answered_by_view(const ReadTarget& target) const;
   void add_morsels();
   void start_block_scan(bool is_whole_table);
   /// True if further workers would use CPU time that nothing else needs.
@@ -96,7 +84,6 @@ class ScanJob final : public ReadJob {
   std::shared_ptr<const CompiledPlan> plan_;
   /// No other job has a part of this one's groups.
   bool has_whole_groups_ = false;
-  ViewCache::Lookup view_lookup_;
   KeySelection selection_;
   /// With a key list: the keys of each target, and their morsels. Otherwise block_scan_ is set.
   std::vector<std::vector<std::string>> target_keys_;
@@ -198,81 +185,9 @@ Result<void> ScanJob::compile_plan(const Schema& schema) {
   return {};
 }
 
-ReadJob::EarlyOutcome ScanJob::try_answer_early() {
-  using enum EarlyOutcome;
-  const ReadInput& input = get_input();
-  if (input.runs_on_event_loop) return kUnanswered;
-  // The schema may have changed while the job was suspended.
-  plan_.reset();
-  view_lookup_ = {};
-  const std::shared_ptr<const Schema> schema = input.targets.front().store->get_schema();
-  // prepare_job reports the errors.
-  const auto rejects_version = [&](const ReadTarget& target) {
-    return schema->version < target.min_request_version;
-  };
-  if (schema->version != input.schema_version ||
-      std::ranges::any_of(input.targets, rejects_version) || !compile_plan(*schema)) {
-    return kUnanswered;
-  }
-  read_view(*schema);
-  if (view_lookup_.is_complete) return kAnswered;
-  return wait_for_view() ? kSuspended : kUnanswered;
-}
-
-bool ScanJob::wait_for_view() {
-  // The build must not be owned by its own waiter.
-  const std::shared_ptr<exec::ViewBuild> build = std::exchange(view_lookup_.build, nullptr);
-  if (build == nullptr || get_priority() != TaskPriority::kShortScan) return false;
-  ReadResources& resources = get_resources();
-  // With a spare thread, reading the blocks is faster than the build and delays nothing.
-  if (get_elapsed_time() >= kMaxViewWait ||
-      (resources.short_queue.get_waiting_count() <= 1 &&
-       !resources.environment.should_inject_fault("tserver.wait_for_view"))) {
-    return false;
-  }
-  // One thread remains for the scans that have their views.
-  const size_t max_worker_count = resources.environment.get_executor().get_thread_count() - 1;
-  while (auto worker = build->add_worker(max_worker_count)) {
-    start_build_worker(resources, std::move(worker));
-  }
-  return build->add_waiter([this, self = shared_from_this()] { resume_job(); });
-}
-
-void ScanJob::read_view(const Schema& schema) {
-  const ReadInput& input = get_input();
-  ReadResources& resources = get_resources();
-  const ScanPlan& plan = get_scan_plan(*plan_);
-  if (resources.view_cache == nullptr || !plan.is_aggregation ||
-      exec::has_index_filter(plan.filter, schema)) {
-    return;
-  }
-  absl::InlinedVector<VersionedRows*, 64> tablets;
-  absl::InlinedVector<TabletId, 64> tablet_ids;
-  for (const ReadTarget& target : input.targets) {
-    if (target.is_empty) return;
-    tablets.push_back(target.store.get());
-    tablet_ids.push_back(target.tablet_id);
-  }
-  prefetch_metadata(0, {});
-  view_lookup_ = resources.view_cache->answer_scan(
-      *plan_, {tablets, schema.version, input.snapshot}, tablet_ids, !has_whole_groups_);
-  add_counters(view_lookup_.counters);
-  if (view_lookup_.build_worker == nullptr) return;
-  resources.metrics.view_builds.Increment();
-  resources.metrics.scanned_rows.Increment(
-      static_cast<double>(view_lookup_.build_worker->get_build().get_row_count()));
-  start_build_worker(resources, std::move(view_lookup_.build_worker));
-}
-
 Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   const Schema& schema = get_input().targets.front().snapshot->get_schema();
-  if (plan_ == nullptr) {
-    RETURN_IF_ERROR(compile_plan(schema));
-    read_view(schema);
-    if (view_lookup_.is_complete) return nullptr;
-  }
-  // A target whose snapshot did not open has become an error, and must have no rows in the result.
-  if (view_lookup_.is_answered.size() != get_input().targets.size()) view_lookup_ = {};
+  RETURN_IF_ERROR(compile_plan(schema));
   selection_ = derive_key_selection(get_scan_plan(*plan_), schema);
   const std::vector<ColumnId> columns = get_referenced_columns(get_scan_plan(*plan_));
   const bool is_whole_table =
@@ -288,18 +203,12 @@ Result<std::unique_ptr<ReadWorker>> ScanJob::prepare_job() {
   return std::make_unique<Worker>(*this);
 }
 
-bool ScanJob::is_answered_by_view(const ReadTarget& target) const {
-  return !view_lookup_.is_answered.empty() &&
-         view_lookup_.is_answered[&target - get_input().targets.data()];
-}
-
 void ScanJob::add_morsels() {
   const ReadInput& input = get_input();
   // The event loop reads no file.
   if (!input.runs_on_event_loop) read_columns_ = get_referenced_columns(get_scan_plan(*plan_));
   target_keys_.reserve(input.targets.size());
   for (const ReadTarget& target : input.targets) {
-    if (is_answered_by_view(target)) continue;
     std::vector<std::string>& keys = target_keys_.emplace_back();
     std::ranges::copy_if(*selection_.keys, std::back_inserter(keys),
                          [&](const auto& key) { return target.descriptor->contains_key(key); });
@@ -324,8 +233,7 @@ void ScanJob::start_block_scan(bool is_whole_table) {
   exec::DirectoryList directories;
   directories.reserve(targets.size());
   for (const ReadTarget& target : targets) {
-    directories.push_back(is_answered_by_view(target) ? nullptr
-                                                      : target.snapshot->open_directory(selection));
+    directories.push_back(target.snapshot->open_directory(selection));
   }
   // A background scan exists to load pages, which a hit would skip.
   const bool is_background = get_priority() == TaskPriority::kLongScan;
@@ -420,7 +328,6 @@ Result<void> ScanJob::check_state_size(const ScanExecutor& executor) const {
 }
 
 Result<void> ScanJob::check_result_size(size_t size_bytes) const {
-  constexpr uint64_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);
   const uint64_t limit_bytes =
       std::min(get_scan_plan(*plan_).max_result_bytes.value_or(kMaxResultBytes), kMaxResultBytes);
   if (size_bytes <= limit_bytes) return {};
@@ -447,27 +354,10 @@ Result<void> ScanJob::merge_state(ScanExecutor executor) {
 }
 
 Result<std::string> ScanJob::encode_response() {
-  const ReadInput& input = get_input();
-  ScanResponse response{.server_clock = input.server_clock,
-                        .snapshot = input.snapshot,
-                        .errors = input.errors,
-                        .catalog_commit_time = input.catalog_commit_time,
-                        .announced_key_bits = input.announced_key_bits,
-                        .other_leaders = input.other_leaders};
-  for (const ReadTarget& target : input.targets)
-    response.covered_tablets.push_back(target.tablet_id);
+  ScanResponse response = make_scan_response();
   if (block_scan_) {
     add_counters(block_scan_->get_counters());
     block_scan_.reset();
-  }
-  std::vector<std::string>& view_results = view_lookup_.partial_results;
-  if (view_results.size() == 1 && !merged_state_ && !has_whole_groups_) {
-    response.partial_result = SharedBytes(std::move(view_results[0]));
-    view_results.clear();
-  }
-  for (const std::string& result : view_results) {
-    if (!merged_state_) merged_state_.emplace(plan_, get_resources().get_max_state_bytes());
-    RETURN_IF_ERROR(merged_state_->get_aggregation().merge_partial_result(result));
   }
   if (merged_state_) {
     add_counters(merged_state_->get_counters());
@@ -476,10 +366,7 @@ Result<std::string> ScanJob::encode_response() {
     merged_state_.reset();
   }
   if (plan_) RETURN_IF_ERROR(check_result_size(response.partial_result.get_size()));
-  response.snapshot_wait = input.snapshot_wait;
-  response.queue_wait = get_queue_wait();
-  response.scan_time = get_elapsed_time() - get_queue_wait();
-  return encode_message(response);
+  return encode_scan_response(std::move(response));
 }
 
 }  // namespace

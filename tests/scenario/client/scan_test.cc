@@ -94,6 +94,7 @@ TEST_F(ClientScanTest, reads_short_and_long_key_lists) {
 }
 
 TEST_F(ClientScanTest, aggregates_in_two_rounds_without_advancing_cluster_time) {
+  client_options_.views.limit_bytes = 0;
   start_with_rows();
   const ClientStatistics previous = client_->get_statistics();
   for (int index = 0; index < 200; ++index) EXPECT_EQ(count_rows(), kRowCount);

@@ -104,7 +104,7 @@ TEST_F(ReadTest, accounts_for_each_tablet_exactly_once) {
   EXPECT_THAT(covered_tablets, testing::UnorderedElementsAreArray(tablets_));
 }
 
-TEST_F(ReadTest, reads_only_the_changed_rows_of_a_repeated_aggregate) {
+TEST_F(ReadTest, reads_only_the_changed_blocks_of_a_repeated_aggregate) {
   constexpr std::string_view kHitMetric = "nyala_scan_cache_hit_rows_total";
   start_cluster();
   const Timestamp first_timestamp = write_keys(0, 1000);
@@ -119,63 +119,9 @@ TEST_F(ReadTest, reads_only_the_changed_rows_of_a_repeated_aggregate) {
   EXPECT_EQ(scan_totals(leader, make_scan(plan)), (Totals{1000, 1000}));
   EXPECT_EQ(leader.get_metric(kHitMetric), 1000);
 
-  EXPECT_EQ(scan_totals(leader), (Totals{1000, 1000}));
-  run_for(1s);
-  EXPECT_EQ(leader.get_metric("nyala_view_builds_total"), 1);
-  const double scanned_row_count = leader.get_metric("nyala_scanned_rows_total");
   write_keys(0, 1);
   for (int round = 0; round < 2; ++round) EXPECT_EQ(scan_totals(leader), (Totals{1000, 1001}));
-  EXPECT_EQ(leader.get_metric(kHitMetric), 4000);
-  EXPECT_EQ(leader.get_metric("nyala_scanned_rows_total"), scanned_row_count);
-  EXPECT_EQ(leader.get_metric("nyala_scan_cache_corrected_rows_total"), 2);
   EXPECT_EQ(scan_totals(leader, first_timestamp), (Totals{1000, 1000}));
-}
-
-TEST_F(ReadTest, combines_the_view_of_some_tablets_with_blocks_and_then_with_another_view) {
-  options_.tserver.scan_cache.min_block_age = 1h;
-  start_cluster(6);
-  ScanRequest request = make_scan(make_totals_plan(), write_keys(0, 1000));
-  const SimulatedNode& node = find_leader();
-  ScanRequest partial_request = request;
-  partial_request.tablets.resize(4);
-  const auto count_scanned_rows = [&](const ScanRequest& scan, const Totals& expected) {
-    run_for(1s);
-    const double initial_count = node.get_metric("nyala_scanned_rows_total");
-    EXPECT_EQ(scan_totals(node, scan), expected);
-    return node.get_metric("nyala_scanned_rows_total") - initial_count;
-  };
-  const Totals partial_totals = check_ok(scan_totals(node, partial_request));
-  const double partial_row_count = count_scanned_rows(partial_request, partial_totals);
-  for (int round = 0; round < 2; ++round) count_scanned_rows(partial_request, partial_totals);
-  EXPECT_EQ(count_scanned_rows(request, {1000, 1000}), 1000 - partial_row_count);
-  for (int round = 0; round < 3; ++round) count_scanned_rows(request, {1000, 1000});
-  request.timestamp = write_keys(0, 100);
-  EXPECT_EQ(count_scanned_rows(request, {1000, 1100}), 0);
-  EXPECT_EQ(node.get_metric("nyala_view_builds_total"), 2);
-}
-
-TEST_F(ReadTest, a_burst_of_scans_shares_one_build_of_their_view) {
-  options_.tserver.scan_cache.min_block_age = 1h;
-  options_.tserver.view_cache.first_build_scan = 1;
-  options_.tserver.view_cache.min_shared_row_count = 0;
-  options_.simulation.executor_thread_count = 4;
-  start_cluster(6);
-  const ScanRequest request = make_scan(make_totals_plan(), write_keys(0, 1000));
-  SimulatedNode& node = find_leader();
-  run_for(1s);
-  node.get_machine().set_scan_task_time(4ms, /*cpu_share=*/1);
-  size_t pending_count = 30;
-  for (size_t index = pending_count; index > 0; --index) {
-    send_call<ScanResponse>(node, kScanMethod, request, [&](Result<ScanResponse> response) {
-      EXPECT_EQ(check_ok(std::move(response)).covered_tablets.size(), tablets_.size());
-      --pending_count;
-    });
-  }
-  EXPECT_EQ(scan_totals(node, request), (Totals{1000, 1000}));
-  ASSERT_TRUE(wait_until([&] { return pending_count == 0; }));
-  EXPECT_EQ(node.get_metric("nyala_view_builds_total"), 1);
-  // The build reads the rows, and so may a scan that finds no queue.
-  EXPECT_LE(node.get_metric("nyala_scanned_rows_total"), 2000);
 }
 
 TEST_F(ReadTest, has_no_scan_cache_of_size_zero) {

@@ -1,0 +1,220 @@
+#include "client/view/change_feed.h"
+
+#include <algorithm>
+
+#include "client/context.h"
+#include "protocol/view_protocol.h"
+
+namespace nyala::client_internal {
+namespace {
+
+using namespace std::chrono_literals;
+
+/// A feed gives up after a longer outage or pause. It so cannot bridge a recovery by an operator.
+constexpr Duration kMaxGap = 10s;
+constexpr size_t kMaxRunningRoundCount = 16;
+/// While scans wait for a round, the next starts after this time plus that per responding server.
+/// It bounds the share of a thread that a feed takes to about a third.
+constexpr Duration kMinRoundInterval = 1ms;
+constexpr Duration kRoundIntervalPerServer = 60us;
+/// Without scans, rounds follow the write rate, so that a step has about this RowChanges::cost.
+constexpr double kIdleStepCost = 4096;
+constexpr Duration kMinIdleInterval = 10ms;
+constexpr Duration kMaxIdleInterval = 500ms;
+
+}  // namespace
+
+const Result<exec::ChangeStep>& FeedStep::get_changes() {
+  std::call_once(decoding_flag_, [this] {
+    changes_ = exec::decode_change_step(std::exchange(parts, {}), columns);
+  });
+  return changes_;
+}
+
+ChangeFeed::ChangeFeed(Context& context, TabletSet tablets)
+    : context_(context), tablets_(std::move(tablets)), timer_(context.scheduler) {}
+
+bool ChangeFeed::adopt_routes(const RoutesHandle& routes, std::span<RemoteTablet* const> tablets) {
+  if (has_failed_ || !std::ranges::equal(tablets, tablets_.tablets) ||
+      routes->table->schema.version != tablets_.owners[0]->table->schema.version) {
+    return false;
+  }
+  tablets_.owners[0] = routes;
+  return true;
+}
+
+Duration ChangeFeed::get_retry_timeout() const {
+  return std::min(kMaxGap, context_.options.default_timeout);
+}
+
+ReadSettings ChangeFeed::make_read_settings(const ScanPlan& plan, const IssuedTimestamp& snapshot,
+                                            ScanMetadata* metadata) const {
+  return {.plan = std::make_shared<const BoundPlan>(tablets_.owners[0], plan),
+          .timestamp = snapshot.timestamp,
+          .retry_timeout = get_retry_timeout(),
+          .issued = snapshot,
+          .metadata = metadata};
+}
+
+void ChangeFeed::add_subscriber(std::weak_ptr<FeedSubscriber> subscriber) {
+  subscriptions_.push_back({std::move(subscriber)});
+  idle_interval_ = {};
+  schedule_fetch();
+}
+
+void ChangeFeed::wait_for_latest(Waiter waiter) {
+  if (has_failed_) return;
+  waiters_.push_back(std::move(waiter));
+  if (waiters_.size() == 1) schedule_fetch();
+}
+
+void ChangeFeed::wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waiter) {
+  if (has_failed_ || count_running_rounds() >= 4 * kMaxRunningRoundCount) return;
+  std::vector<Waiter> waiters;
+  waiters.push_back(std::move(waiter));
+  ++awaited_round_count_;
+  start_round(snapshot, std::move(waiters), {});
+}
+
+void ChangeFeed::schedule_fetch() {
+  if (has_failed_ || count_running_rounds() >= kMaxRunningRoundCount) return timer_.cancel_timer();
+  const MonotonicTime now = context_.scheduler.get_time();
+  // The rounds behind a stalled one become rarer, so that they cover a longer stall.
+  const auto delay_factor = static_cast<int>(1 + count_running_rounds() / 4);
+  MonotonicTime time = last_fetch_time_ + std::max(idle_interval_, min_interval_) * delay_factor;
+  if (!waiters_.empty()) {
+    time =
+        awaited_round_count_ == 0 ? now : last_awaited_fetch_time_ + min_interval_ * delay_factor;
+  }
+  timer_.start_timer(std::max(time - now, Duration()), [this] { start_fetch(); });
+}
+
+void ChangeFeed::start_fetch() {
+  last_fetch_time_ = context_.scheduler.get_time();
+  if (!waiters_.empty()) {
+    last_awaited_fetch_time_ = last_fetch_time_;
+    ++awaited_round_count_;
+  }
+  idle_interval_ = std::max(idle_interval_, kMinIdleInterval);
+  const auto fetch = fetches_.emplace(fetches_.end());
+  fetch->waiters = std::exchange(waiters_, {});
+  fetch->choice.emplace(context_, TabletSet{tablets_.owners, {tablets_.tablets.front()}},
+                        get_retry_timeout(), SnapshotChecks::kNone,
+                        [this, fetch, start_time = last_fetch_time_](const Result<void>& result) {
+                          if (!result) return fail_feed(Error(result.error()));
+                          const IssuedTimestamp snapshot = fetch->choice->get_issued_timestamp();
+                          std::vector<Waiter> waiters = std::move(fetch->waiters);
+                          fetches_.erase(fetch);
+                          start_round(snapshot, std::move(waiters),
+                                      context_.scheduler.get_time() - start_time);
+                        });
+  schedule_fetch();
+}
+
+void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
+                             Duration fetch_time) {
+  const IssuedTimestamp origin = snapshot_.timestamp ? snapshot_ : snapshot;
+  const bool is_reversed = snapshot.timestamp < origin.timestamp;
+  const IssuedTimestamp& later = is_reversed ? origin : snapshot;
+  const Timestamp earlier_timestamp = std::min(origin.timestamp, snapshot.timestamp);
+  const Duration interval =
+      get_physical_time(later.timestamp) - get_physical_time(earlier_timestamp);
+  if (interval > kMaxGap || origin.tablet_id != snapshot.tablet_id ||
+      origin.fence_epoch != snapshot.fence_epoch) {
+    return fail_feed({ErrorCode::kSnapshotTooOld,
+                      fmt::format("a pause or a fence separates the snapshots: origin={} target={}",
+                                  origin.timestamp, snapshot.timestamp)});
+  }
+  snapshot_ = snapshot;
+  Round& round = rounds_.emplace_back(++last_round_number_, std::make_shared<FeedStep>(),
+                                      std::move(waiters), interval);
+  FeedStep& step = *round.step;
+  step.snapshot = snapshot;
+  step.columns = prepare_subscribers(snapshot);
+  ReadChangesRequest request{.earlier_timestamp = earlier_timestamp, .is_reversed = is_reversed};
+  for (const Expression& column : step.columns) request.columns.push_back(column.column);
+  round.read = std::make_unique<PartialResultRead>(
+      context_, tablets_.tablets, make_read_settings({}, later, &step.metadata),
+      std::bind_front(add_result, std::ref(round)), kReadChangesMethod,
+      [request](ScanRequest scan) mutable {
+        request.scan = std::move(scan);
+        return encode_message(request);
+      });
+  round.read->start_calls([this, &round, fetch_time](const Result<void>& result) {
+    if (!result) return fail_feed(Error(result.error()));
+    round.step->timing = round.read->get_timing();
+    round.step->timing.snapshot_choice = fetch_time;
+    round.is_complete = true;
+    finish_rounds();
+  });
+}
+
+std::vector<Expression> ChangeFeed::prepare_subscribers(const IssuedTimestamp& snapshot) {
+  std::erase_if(subscriptions_, [](const auto& entry) { return entry.subscriber.expired(); });
+  std::vector<Expression> columns;
+  for (Subscription& subscription : subscriptions_) {
+    const std::shared_ptr<FeedSubscriber> subscriber = subscription.subscriber.lock();
+    if (subscription.round_number == 0) {
+      subscription.round_number = last_round_number_;
+      subscriber->start_subscription(snapshot);
+      continue;
+    }
+    for (const Expression& column : subscriber->get_columns()) {
+      if (!std::ranges::contains(columns, column.column, &Expression::column)) {
+        columns.push_back(column);
+      }
+    }
+  }
+  return columns;
+}
+
+Result<void> ChangeFeed::add_result(Round& round, const SharedBytes& result) {
+  ByteReader reader(result.get_view());
+  round.recovery_epoch_sum += reader.read_varint();
+  round.step->cost += reader.read_varint();
+  if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "the changes are truncated");
+  round.step->size_bytes += result.get_size();
+  // A slice would keep a whole receive buffer in memory for as long as a view needs the step.
+  round.step->parts.emplace_back(std::string(reader.get_remaining()));
+  return {};
+}
+
+void ChangeFeed::finish_rounds() {
+  while (!rounds_.empty() && rounds_.front().is_complete) {
+    Round round = std::move(rounds_.front());
+    rounds_.pop_front();
+    if (recovery_epoch_sum_.value_or(round.recovery_epoch_sum) != round.recovery_epoch_sum) {
+      return fail_feed({ErrorCode::kSnapshotTooOld, "a tablet has been recovered"});
+    }
+    recovery_epoch_sum_ = round.recovery_epoch_sum;
+    FeedStep& step = *round.step;
+    min_interval_ = kMinRoundInterval + kRoundIntervalPerServer * std::ssize(step.parts);
+    // A short round may miss the writes by chance, so the interval grows gradually.
+    const auto ideal_interval =
+        round.interval * (kIdleStepCost / static_cast<double>(std::max<uint64_t>(step.cost, 1)));
+    const Duration max_interval = std::min(idle_interval_ / 4 * 5, kMaxIdleInterval);
+    idle_interval_ = std::max(kMinIdleInterval, step.cost != 0 && ideal_interval < max_interval
+                                                    ? duration_cast<Duration>(ideal_interval)
+                                                    : max_interval);
+    for (const Subscription& subscription : subscriptions_) {
+      if (subscription.round_number == 0 || subscription.round_number >= round.number) continue;
+      if (const auto subscriber = subscription.subscriber.lock()) subscriber->add_step(round.step);
+    }
+    awaited_round_count_ -= round.waiters.empty() ? 0 : 1;
+    for (Waiter& waiter : round.waiters) waiter(step);
+  }
+  schedule_fetch();
+}
+
+void ChangeFeed::fail_feed(const Error& cause) {
+  has_failed_ = true;
+  timer_.cancel_timer();
+  waiters_.clear();
+  fetches_.clear();
+  rounds_.clear();
+  for (const Subscription& subscription : std::exchange(subscriptions_, {})) {
+    if (const auto subscriber = subscription.subscriber.lock()) subscriber->end_subscription(cause);
+  }
+}
+
+}  // namespace nyala::client_internal

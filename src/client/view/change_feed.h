@@ -1,0 +1,132 @@
+// The changes of a set of tablets, read once for all views of that set.
+#pragma once
+
+#include <deque>
+#include <list>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "client/scan/scan_calls.h"
+#include "client/snapshot/latest_snapshot.h"
+#include "exec/view/change_step.h"
+
+namespace nyala::client_internal {
+
+/// What one round has read: the changes from the previous round's snapshot to its own.
+struct FeedStep {
+  /// Decodes the parts at the first call. Thread-safe.
+  const Result<exec::ChangeStep>& get_changes();
+
+  IssuedTimestamp snapshot;
+  /// The sum of RowChanges::cost, and the size of the parts.
+  uint64_t cost = 0;
+  size_t size_bytes = 0;
+  ScanMetadata metadata;
+  ScanTiming timing;
+  std::vector<Expression> columns;
+  std::vector<SharedBytes> parts;
+
+ private:
+  std::once_flag decoding_flag_;
+  Result<exec::ChangeStep> changes_;
+};
+
+/// Its methods must not call the feed.
+class FeedSubscriber {
+ public:
+  virtual ~FeedSubscriber() = default;
+
+  /// The kColumn expressions that its steps must have.
+  virtual std::span<const Expression> get_columns() const = 0;
+  /// The first call. The first step leads from `snapshot`.
+  virtual void start_subscription(const IssuedTimestamp& snapshot) = 0;
+  virtual void add_step(const std::shared_ptr<FeedStep>& step) = 0;
+  /// The last call: the feed cannot continue from its snapshot.
+  virtual void end_subscription(const Error& cause) = 0;
+};
+
+/// A sequence of *rounds*, each of which reads the changes of all tablets, from any replicas.
+/// Rounds overlap, and end in the order in which they got their snapshots. While no scan asks for
+/// one, they run often enough to keep each step small. Thread ownership: the event loop.
+class ChangeFeed {
+ public:
+  /// Runs once the subscribers have the round's step. It is destroyed without a call if the feed
+  /// fails or is destroyed first.
+  using Waiter = std::move_only_function<void(const FeedStep&)>;
+
+  /// `tablets` has one owner.
+  ChangeFeed(Context& context, TabletSet tablets);
+
+  /// True if it has exactly these tablets and the schema version of `routes`. It then keeps those.
+  bool adopt_routes(const RoutesHandle& routes, std::span<RemoteTablet* const> tablets);
+  const TabletSet& get_tablets() const { return tablets_; }
+  /// Returns the settings of a read of `plan` from the tablets.
+  ReadSettings make_read_settings(const ScanPlan& plan, const IssuedTimestamp& snapshot,
+                                  ScanMetadata* metadata = nullptr) const;
+  void add_subscriber(std::weak_ptr<FeedSubscriber> subscriber);
+
+  /// Waits for a round whose snapshot is fetched after this call.
+  void wait_for_latest(Waiter waiter);
+  /// Starts a round to `snapshot`, which may be earlier than the last one's, unless too many run.
+  void wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waiter);
+
+ private:
+  struct Subscription {
+    std::weak_ptr<FeedSubscriber> subscriber;
+    /// The round that has started it, or 0.
+    uint64_t round_number = 0;
+  };
+  struct Fetch {
+    std::vector<Waiter> waiters;
+    std::optional<SnapshotChoice> choice;
+  };
+  struct Round {
+    uint64_t number = 0;
+    std::shared_ptr<FeedStep> step;
+    std::vector<Waiter> waiters;
+    /// Between its two snapshots.
+    Duration interval{};
+    uint64_t recovery_epoch_sum = 0;
+    std::unique_ptr<PartialResultRead> read;
+    bool is_complete = false;
+  };
+
+  Duration get_retry_timeout() const;
+  size_t count_running_rounds() const { return fetches_.size() + rounds_.size(); }
+  /// Sets the timer for the next fetch.
+  void schedule_fetch();
+  void start_fetch();
+  void start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
+                   Duration fetch_time);
+  /// Returns the columns of all subscribers, and starts the new ones.
+  std::vector<Expression> prepare_subscribers(const IssuedTimestamp& snapshot);
+  static Result<void> add_result(Round& round, const SharedBytes& result);
+  void finish_rounds();
+  void fail_feed(const Error& cause);
+
+  Context& context_;
+  TabletSet tablets_;
+  std::vector<Subscription> subscriptions_;
+  /// For the next fetch.
+  std::vector<Waiter> waiters_;
+  std::list<Fetch> fetches_;
+  std::deque<Round> rounds_;
+  uint64_t last_round_number_ = 0;
+  /// Of the last round that has started.
+  IssuedTimestamp snapshot_;
+  /// Of the rounds that have ended. A recovery can discard writes that the steps have had.
+  std::optional<uint64_t> recovery_epoch_sum_;
+  bool has_failed_ = false;
+
+  /// The rounds with waiters that have not ended.
+  size_t awaited_round_count_ = 0;
+  MonotonicTime last_fetch_time_;
+  MonotonicTime last_awaited_fetch_time_;
+  /// The least time between rounds with waiters, and the time between the others.
+  Duration min_interval_{};
+  Duration idle_interval_{};
+  Timer timer_;
+};
+
+}  // namespace nyala::client_internal

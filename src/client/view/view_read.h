@@ -1,0 +1,58 @@
+// One scan that waits for a view.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "client/scan.h"
+#include "protocol/tserver_protocol.h"
+
+namespace nyala::exec {
+class ViewPlan;
+}
+
+namespace nyala::client_internal {
+
+struct Context;
+
+struct ViewResult {
+  ColumnBatch rows;
+  Timestamp timestamp;
+  ScanMetadata metadata;
+  /// That of the scan's round.
+  ScanTiming timing;
+};
+
+/// Gets nothing if the scan must read the tablets itself.
+using ViewCallback = std::move_only_function<void(std::optional<ViewResult>)>;
+
+/// Destroying it before send_result makes the scan read the tablets, so no failure of a view or a
+/// feed can leave a scan waiting.
+class ViewRead {
+ public:
+  /// The scan is cancelled once `callback` expires.
+  ViewRead(Context& context, std::weak_ptr<ViewCallback> callback)
+      : context_(context), callback_(std::move(callback)) {}
+  ViewRead(const ViewRead&) = delete;
+  ~ViewRead();
+
+  bool is_cancelled() const { return callback_.expired(); }
+  /// Runs the callback.
+  void send_result(ViewResult result);
+
+  std::shared_ptr<const exec::ViewPlan> plan;
+  /// Absent for the latest snapshot.
+  std::optional<IssuedTimestamp> snapshot;
+  /// The snapshot of its round. A later one is as good, unless `snapshot` is set.
+  Timestamp min_timestamp;
+  ScanTiming timing;
+  /// The loads for which it has waited.
+  uint32_t load_count = 0;
+
+ private:
+  Context& context_;
+  std::weak_ptr<ViewCallback> callback_;
+};
+
+}  // namespace nyala::client_internal

@@ -1,0 +1,55 @@
+#include "client/view/view_work.h"
+
+#include "exec/scan_merger.h"
+
+namespace nyala::client_internal {
+namespace {
+
+Result<ColumnBatch> merge_rows(ScanPlan plan, std::span<const SharedBytes> partial_results) {
+  plan.limit.reset();
+  ScanMerger merger(plan);
+  for (const SharedBytes& result : partial_results) {
+    RETURN_IF_ERROR(merger.add_partial_result(result.get_view()));
+  }
+  return merger.take_result();
+}
+
+Result<void> perform_work(exec::View& view, std::span<ViewWork> work_list) {
+  std::vector<const exec::ChangeStep*> steps;
+  for (ViewWork& work : work_list) {
+    if (const auto* step = std::get_if<std::shared_ptr<FeedStep>>(&work)) {
+      const Result<exec::ChangeStep>& changes = (*step)->get_changes();
+      if (!changes) return std::unexpected(changes.error());
+      if (!changes->added_blocks.empty() || !changes->removed_blocks.empty()) {
+        steps.push_back(&*changes);
+      }
+      continue;
+    }
+    if (!steps.empty()) RETURN_IF_ERROR(view.apply_steps(std::exchange(steps, {})));
+    if (auto* scan = std::get_if<ViewScan>(&work)) {
+      ASSIGN_OR_RETURN(scan->answer, view.answer_scan(*scan->plan));
+      scan->loads = view.take_loads();
+    } else if (auto* load = std::get_if<LoadResult>(&work)) {
+      if (load->plan)
+        load->rows = merge_rows(*load->plan, std::exchange(load->partial_results, {}));
+      RETURN_IF_ERROR(view.finish_load(load->load_id, std::move(load->rows)));
+    } else {
+      RETURN_IF_ERROR(
+          view.add_build_result(std::exchange(std::get<BuildResult>(work).bytes, {}).get_view()));
+    }
+  }
+  return steps.empty() ? Result<void>() : view.apply_steps(steps);
+}
+
+}  // namespace
+
+void ViewWorkBatch::run_work() {
+  result = perform_work(*view, work);
+  view_bytes = view->get_size_bytes();
+  // The last reference to a step frees much memory, which the event loop should not do.
+  for (ViewWork& element : work) {
+    if (auto* step = std::get_if<std::shared_ptr<FeedStep>>(&element)) step->reset();
+  }
+}
+
+}  // namespace nyala::client_internal

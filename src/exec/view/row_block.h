@@ -1,0 +1,73 @@
+// Decoded rows in the form that the scan kernels read.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "common/data/column_batch.h"
+#include "exec/block_cursor.h"
+#include "exec/expression/operand.h"
+
+namespace nyala::exec {
+
+/// Requires a kInt64 column.
+inline bool has_value_in(const Column& column, size_t row, Bounds values) {
+  const int64_t value = column.get_int64(row);
+  return value >= values.min && value <= values.max && !column.is_null(row);
+}
+
+/// Between 1 and kMaxBlockRows rows. Strings get a dictionary, which all readers share. Immutable.
+class RowBlock {
+ public:
+  RowBlock(std::span<const ColumnId> column_ids, ColumnBatch rows);
+  RowBlock(RowBlock&&) = default;
+  RowBlock& operator=(RowBlock&&) = default;
+
+  const ColumnBatch& get_rows() const { return rows_; }
+  // These require that the block has the column.
+  const Column& get_column(ColumnId id) const { return rows_.columns[find_index(id)]; }
+  const Vector& get_vector(ColumnId id) const { return columns_[find_index(id)].vector; }
+  /// Of the values of a kInt64 column that are not NULL.
+  Bounds get_bounds(ColumnId id) const { return columns_[find_index(id)].bounds; }
+  size_t get_size_bytes() const { return size_bytes_; }
+
+ private:
+  struct PreparedColumn {
+    ColumnId id;
+    Vector vector;
+    Bounds bounds;
+    /// What `vector` refers to.
+    std::unique_ptr<uint64_t[]> elements;
+    std::vector<uint64_t> null_bitmap;
+    std::vector<std::string_view> entries;
+  };
+
+  size_t find_index(ColumnId id) const;
+  void prepare_column(const Column& source, PreparedColumn& column);
+
+  ColumnBatch rows_;
+  std::vector<PreparedColumn> columns_;
+  size_t size_bytes_ = 0;
+};
+
+/// Has one block, which must outlive it.
+class RowBlockCursor final : public BlockCursor {
+ public:
+  explicit RowBlockCursor(const RowBlock& block) : block_(block) {}
+
+  Result<size_t> advance_block() override {
+    return std::exchange(is_started_, true) ? 0 : block_.get_rows().row_count;
+  }
+  BlockStatistics get_statistics(ColumnId column) override;
+  Result<const uint64_t*> read_visible_rows() override { return nullptr; }
+  Result<Vector> read_column(ColumnId column, std::span<const uint16_t>) override {
+    return block_.get_vector(column);
+  }
+
+ private:
+  const RowBlock& block_;
+  bool is_started_ = false;
+};
+
+}  // namespace nyala::exec

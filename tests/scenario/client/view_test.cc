@@ -1,0 +1,332 @@
+// A client's views under writes, faults and changes of their table.
+#include "client_fixture.h"
+#include "exec/expression_builder.h"
+#include "protocol/master_conversion.h"
+
+namespace nyala {
+namespace {
+
+using enum ExpressionKind;
+
+/// The number of rows and the sum of their counts.
+using Totals = std::pair<int64_t, int64_t>;
+
+class ViewTest : public ClientTest {
+ protected:
+  ViewTest() { client_options_.views = {.min_row_count = 0, .margin_row_count = 64}; }
+
+  /// Leaves 1,000 rows with the count 1.
+  void start_filled_cluster(CreateTable definition = make_count_table(8)) {
+    start_cluster(std::move(definition));
+    increment_rows(0, 1000);
+  }
+
+  Expression get_column(ColumnId id) const {
+    return make_column_reference(*table_->schema.find_column(id));
+  }
+
+  ScanPlan make_totals_plan(int64_t min_key = 0) const {
+    return {
+        .filter = make_comparison(kGreaterOrEqual, get_column(kKeyColumn), min_key),
+        .aggregates = {{AggregateKind::kCount}, {AggregateKind::kSum, get_column(kCountColumn)}},
+        .is_aggregation = true};
+  }
+
+  static Totals get_totals(const ScanResult& result) {
+    const std::vector<Column>& columns = result.batches.at(0).columns;
+    return {columns[0].get_int64(0), static_cast<int64_t>(columns[1].get_int128(0))};
+  }
+  Totals read_totals(int64_t min_key = 0, ScanOptions options = {}) {
+    return get_totals(check_ok(collect_rows(make_totals_plan(min_key), std::move(options))));
+  }
+
+  uint64_t get_hit_count() const { return client_->get_statistics().view_hit_count; }
+  uint64_t get_build_count() const { return client_->get_statistics().view_build_count; }
+
+  /// Returns the number of scans before the first hit, up to 200.
+  int count_misses(const Totals& expected, int64_t min_key = 0) {
+    const uint64_t hit_count = get_hit_count();
+    int miss_count = 0;
+    for (; miss_count < 200; ++miss_count) {
+      EXPECT_EQ(read_totals(min_key), expected);
+      if (get_hit_count() != hit_count) break;
+      get_simulation().run_for(20ms);
+    }
+    return miss_count;
+  }
+
+  double sum_metric(std::string_view name) {
+    double sum = 0;
+    for (size_t index = 0; index < cluster_options_.tserver_count; ++index) {
+      sum += cluster_->get_tservers()[index].get_metric(name);
+    }
+    return sum;
+  }
+
+  /// Starts scan_count scans at once, and checks their results.
+  void run_burst(const ScanPlan& plan, size_t scan_count, const Totals& expected) {
+    for (size_t index = scan_count; index > 0; --index) {
+      client_->collect_rows(table_, plan, {}, [&](Result<ScanResult> result) {
+        EXPECT_EQ(get_totals(check_ok(std::move(result))), expected);
+        --scan_count;
+      });
+    }
+    wait_until([&] { return scan_count == 0; });
+  }
+};
+
+TEST_F(ViewTest, reads_only_the_changed_rows_of_a_repeated_aggregate) {
+  start_filled_cluster();
+  EXPECT_EQ(count_misses({1000, 1000}), 4);
+  const double scanned_row_count = sum_metric("nyala_scanned_rows_total");
+  for (int64_t round = 1; round <= 10; ++round) {
+    const Timestamp commit_timestamp = increment_rows(995, 1000 + round);
+    const ScanResult result = check_ok(collect_rows(make_totals_plan()));
+    EXPECT_GE(result.timestamp, commit_timestamp);
+    EXPECT_EQ(get_totals(result), Totals(1000 + round, 1000 + round * (round + 11) / 2));
+  }
+  EXPECT_EQ(get_hit_count(), 11);
+  EXPECT_EQ(sum_metric("nyala_scanned_rows_total"), scanned_row_count);
+  EXPECT_EQ(sum_metric("nyala_scan_cache_corrected_rows_total"), 2 * 105 - 10);
+}
+
+TEST_F(ViewTest, has_no_view_for_plans_that_are_cheap_do_not_repeat_or_opt_out) {
+  client_options_.views.min_row_count = 100'000;
+  start_filled_cluster();
+  ScanPlan plan = make_totals_plan();
+  for (int64_t count = 2; count < 20; ++count) {
+    plan.filter = make_comparison(kNotEqual, get_column(kCountColumn), count);
+    check_ok(collect_rows(plan));
+  }
+  plan.allows_scan_cache = false;
+  for (int round = 0; round < 10; ++round) check_ok(collect_rows(plan));
+  EXPECT_EQ(get_build_count(), 0);
+  EXPECT_EQ(count_misses({1000, 1000}), 200);
+  EXPECT_EQ(get_build_count(), 1);
+}
+
+TEST_F(ViewTest, has_no_view_before_the_upgrade_is_finalized) {
+  cluster_options_.cluster_version = 6;
+  start_filled_cluster();
+  EXPECT_EQ(count_misses({1000, 1000}), 200);
+  EXPECT_EQ(get_build_count(), 0);
+}
+
+TEST_F(ViewTest, a_burst_of_scans_shares_one_build_and_then_one_round) {
+  client_options_.views.first_build_scan = 1;
+  start_filled_cluster();
+  run_burst(make_totals_plan(), 100, {1000, 1000});
+  EXPECT_EQ(get_build_count(), 1);
+  EXPECT_EQ(get_hit_count(), 98);
+  EXPECT_LE(sum_metric("nyala_scanned_rows_total"), 3000);
+  increment_rows(0, 10);
+  const uint64_t call_count = client_->get_statistics().call_count;
+  run_burst(make_totals_plan(), 100, {1000, 1010});
+  EXPECT_LE(client_->get_statistics().call_count - call_count, 2 * (4 + kTimestampVoterCount));
+}
+
+TEST_F(ViewTest, a_scan_does_not_join_a_round_that_began_before_it) {
+  start_filled_cluster();
+  count_misses({1000, 1000});
+  find_leader(0).get_machine().set_scan_task_time(100ms, /*cpu_share=*/1);
+  std::optional<Totals> early_totals;
+  client_->collect_rows(table_, make_totals_plan(), {}, [&](Result<ScanResult> result) {
+    early_totals = get_totals(check_ok(std::move(result)));
+  });
+  get_simulation().run_for(5ms);
+  increment_rows(0, 20);
+  EXPECT_EQ(read_totals(), Totals(1000, 1020));
+  EXPECT_EQ(early_totals, Totals(1000, 1000));
+}
+
+TEST_F(ViewTest, rebuilds_nothing_when_each_server_is_lost_and_returns) {
+  start_filled_cluster();
+  count_misses({1000, 1000});
+  int64_t sum = 1000;
+  for (size_t index = 0; index < cluster_options_.tserver_count; ++index) {
+    for (const bool is_running : {false, true}) {
+      SimulatedNode& node = cluster_->get_tservers()[index];
+      is_running ? check_ok(node.start_server()) : node.get_machine().kill_process();
+      for (int round = 0; round < 10; ++round) {
+        increment_rows(0, 50);
+        EXPECT_EQ(count_misses({1000, sum += 50}), 0);
+        get_simulation().run_for(500ms);
+      }
+    }
+  }
+  EXPECT_EQ(get_build_count(), 1);
+}
+
+TEST_F(ViewTest, follows_a_moving_bound_and_gives_a_distant_window_another_view) {
+  start_filled_cluster();
+  count_misses({1000, 1000});
+  for (int64_t key = 1; key < 200; key += 3) {
+    increment_rows(key + 2, key + 3);
+    EXPECT_EQ(count_misses({1000 - key, 1001 - key}, key), 0) << key;
+  }
+  EXPECT_EQ(get_build_count(), 1);
+  EXPECT_LE(count_misses({50, 50}, 950), 3);
+  for (int64_t step = 1; step < 5; ++step) {
+    EXPECT_EQ(count_misses({50 - step, 50 - step}, 950 + step), 0);
+    EXPECT_EQ(count_misses({798 - step, 798 - step}, 202 + step), 0);
+  }
+  EXPECT_EQ(get_build_count(), 2);
+}
+
+TEST_F(ViewTest, serves_an_earlier_snapshot_only_if_it_is_recent) {
+  start_filled_cluster();
+  count_misses({1000, 1000});
+  const Snapshot snapshot = get_latest_snapshot();
+  increment_rows(0, 1010);
+  for (int round = 0; round < 3; ++round) {
+    EXPECT_EQ(read_totals(), Totals(1010, 2010));
+    EXPECT_EQ(read_totals(0, {.snapshot = snapshot}), Totals(1000, 1000));
+  }
+  EXPECT_EQ(get_hit_count(), 7);
+  get_simulation().run_for(2s);
+  EXPECT_EQ(read_totals(0, {.snapshot = snapshot}), Totals(1000, 1000));
+  EXPECT_EQ(get_hit_count(), 7);
+}
+
+TEST_F(ViewTest, maintains_the_first_rows_of_each_value_of_a_parameter) {
+  start_filled_cluster();
+  increment_rows(500, 1000);
+  const auto read_first_keys = [&](int64_t count) {
+    const ScanResult result =
+        check_ok(collect_rows({.filter = make_comparison(kEqual, get_column(kCountColumn), count),
+                               .projections = {get_column(kKeyColumn)},
+                               .sort_keys = {{0}},
+                               .limit = 2}));
+    if (result.batches.empty()) return std::vector<int64_t>();
+    return std::vector(std::from_range, result.batches[0].columns[0].get_int64_values());
+  };
+  for (int64_t key = 0; key < 100; ++key) {
+    EXPECT_EQ(read_first_keys(1), (std::vector{key, key + 1}));
+    EXPECT_EQ(read_first_keys(2).at(0), key == 0 ? 500 : 0);
+    EXPECT_TRUE(read_first_keys(3).empty());
+    increment_rows(key, key + 1);
+  }
+  EXPECT_EQ(get_hit_count(), 297);
+  EXPECT_LE(sum_metric("nyala_scanned_rows_total"), 12 * 1000);
+}
+
+TEST_F(ViewTest, builds_its_view_again_after_a_truncation_or_a_split) {
+  start_filled_cluster();
+  count_misses({1000, 1000});
+  for (int round = 0; round < 40; ++round) read_totals();
+  change_table(make_truncation());
+  increment_rows(0, 10);
+  EXPECT_LE(count_misses({10, 10}), 2);
+  check_ok(run_operation<void>(
+      [&](auto on_done) { client_->set_tablet_count(table_->name, 16, std::move(on_done)); }));
+  for (int64_t round = 1; round <= 100; ++round) {
+    increment_rows(0, 10);
+    EXPECT_EQ(read_totals(), Totals(10, 10 + 10 * round));
+    get_simulation().run_for(200ms);
+  }
+  EXPECT_EQ(client_->get_newest_table(table_)->tablets.size(), 16);
+  increment_rows(0, 10);
+  EXPECT_EQ(count_misses({10, 1020}), 0);
+}
+
+TEST_F(ViewTest, sees_the_rows_of_a_range_that_was_added_after_its_build) {
+  CreateTable definition = make_count_table(2);
+  definition.partition_schema.range_key_index = 0;
+  definition.ranges = {make_range(0, 1000)};
+  start_filled_cluster(definition);
+  count_misses({1000, 1000});
+  pb::TableChange change;
+  *change.mutable_add_range() = convert_to_message(make_range(1000, 2000));
+  change_table(change);
+  Client writer(*environment_, client_options_);
+  const TableHandle table = check_ok(run_operation<TableHandle>(
+      [&](auto on_done) { writer.open_table(table_->id, std::move(on_done)); }));
+  const auto session = writer.create_session();
+  std::optional<WriteResult> written;
+  check_ok(session->submit_write(table, std::vector{make_increments(1000, 1005)}, {},
+                                 [&](WriteResult result) { written = std::move(result); }));
+  wait_until([&] { return written.has_value(); });
+  EXPECT_EQ(read_totals(), Totals(1005, 1005));
+}
+
+TEST_F(ViewTest, raises_the_error_of_an_updated_row_only_while_it_exists) {
+  start_filled_cluster();
+  ScanPlan plan = make_totals_plan();
+  const Expression count = get_column(kCountColumn);
+  plan.aggregates[1].argument = make_operation(
+      kDivide, count.type,
+      {count,
+       make_operation(kSubtract, count.type, {count, make_constant(count.type, int64_t{2})})});
+  for (int round = 0; round < 10; ++round) check_ok(collect_rows(plan));
+  EXPECT_GT(get_hit_count(), 0);
+  increment_rows(7, 8);
+  EXPECT_EQ(get_error_code(collect_rows(plan)), ErrorCode::kDivisionByZero);
+  increment_rows(7, 8);
+  EXPECT_EQ(get_totals(check_ok(collect_rows(plan))), Totals(1000, -996));
+}
+
+TEST_F(ViewTest, stops_reading_changes_once_its_views_are_idle_or_cost_more_than_their_scans) {
+  start_filled_cluster();
+  const auto expect_no_calls = [&] {
+    const uint64_t call_count = client_->get_statistics().call_count;
+    get_simulation().run_for(10s);
+    EXPECT_EQ(client_->get_statistics().call_count, call_count);
+  };
+  count_misses({1000, 1000});
+  get_simulation().run_for(4min);
+  EXPECT_EQ(count_misses({1000, 1000}), 0);
+  get_simulation().run_for(5min + 1s);
+  expect_no_calls();
+  EXPECT_LT(count_misses({1000, 1000}), 200);
+  increment_rows(1000, 50'000);
+  get_simulation().run_for(1s);
+  expect_no_calls();
+}
+
+TEST_F(ViewTest, stays_within_its_limit_and_evicts_only_idle_views) {
+  constexpr size_t kLimitBytes = 2 << 20;
+  constexpr int64_t kPlanCount = 100;
+  const auto size_bytes = std::make_shared<std::atomic<size_t>>();
+  client_options_.views = {kLimitBytes, size_bytes, /*first_build_scan=*/1, /*min_row_count=*/0};
+  start_filled_cluster();
+  const auto is_hit = [&](int64_t number) {
+    ScanPlan plan = make_totals_plan();
+    plan.filter = make_comparison(kNotEqual, get_column(kCountColumn), -number);
+    const uint64_t hit_count = get_hit_count();
+    EXPECT_EQ(get_totals(check_ok(collect_rows(plan))), Totals(1000, 1000));
+    get_simulation().run_for(10ms);
+    EXPECT_LE(*size_bytes, kLimitBytes);
+    return get_hit_count() != hit_count;
+  };
+  for (int64_t number = 0; number < kPlanCount; ++number) EXPECT_FALSE(is_hit(number));
+  EXPECT_TRUE(is_hit(0));
+  for (int round = 0; round < 100; ++round) EXPECT_FALSE(is_hit(kPlanCount - 1));
+  for (int round = 0; round < 1024; ++round) is_hit(kPlanCount - 1);
+  EXPECT_TRUE(is_hit(kPlanCount - 1));
+  restart_client();
+  EXPECT_EQ(*size_bytes, 0);
+}
+
+TEST_F(ViewTest, survives_the_cancellation_of_scans_and_the_end_of_its_client_at_any_time) {
+  client_options_.views.first_build_scan = 1;
+  start_filled_cluster();
+  for (Duration delay = 0us; delay < 8ms; delay += 150us) {
+    int completed_count = 0;
+    for (int64_t index = 0; index < 8; ++index) {
+      const OperationId id = client_->collect_rows(
+          table_, make_totals_plan(index), {}, [&, index](const Result<ScanResult>& result) {
+            if (!result) return;
+            EXPECT_EQ(get_totals(*result), Totals(1000 - index, 1000 - index));
+            ++completed_count;
+          });
+      if (index % 2 == 0) client_->cancel_operation(id);
+    }
+    get_simulation().run_for(delay);
+    restart_client();
+    get_simulation().run_for(50ms);
+    EXPECT_LE(completed_count, 4);
+  }
+}
+
+}  // namespace
+}  // namespace nyala
