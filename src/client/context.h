@@ -9,6 +9,7 @@
 #include "client/client.h"
 #include "client/routing/router.h"
 #include "client/routing/server_pool.h"
+#include "client/scan/round_pacer.h"
 #include "client/scheduler.h"
 #include "client/shared/forwarded_read.h"
 #include "client/snapshot/cluster_clock.h"
@@ -20,6 +21,8 @@
 #include "protocol/master_client.h"
 
 namespace nyala::client_internal {
+
+class ScanBatch;
 
 /// Owns the operations that a caller can cancel.
 class OperationTable {
@@ -137,6 +140,10 @@ struct Context {
   std::vector<TransactionId> idle_coordinators;
   VoteLatency vote_latency;
   ViewCache views{*this};
+  RoundPacer rounds{scheduler, servers};
+  /// Those that have not sent their requests yet.
+  std::vector<std::shared_ptr<ScanBatch>> open_scan_batches;
+  Lifetime lifetime;
   OperationTable operations;
 };
 

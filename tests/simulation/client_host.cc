@@ -27,6 +27,7 @@ void ClientHost::start_process() {
     versioned_writer_.reset();
     change_follower_.reset();
     order_prober_.reset();
+    lookup_reader_.reset();
     ledger_clients_.clear();
     dashboard_reader_.reset();
     readers_.clear();
@@ -50,6 +51,7 @@ void ClientHost::start_process() {
   readers_.emplace_back(*process_);
   if (hash_bytes(host_name_, workload_.scenario.simulation.seed + 2) % 3 == 0)
     dashboard_reader_.emplace(*process_);
+  lookup_reader_.emplace(*process_);
   order_prober_.emplace(*process_, options_);
   if (hash_bytes(host_name_, workload_.scenario.simulation.seed + 1) % 2 == 0)
     change_follower_.emplace(*process_, host_name_, table_copy_);

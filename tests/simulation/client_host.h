@@ -10,6 +10,7 @@
 #include "simulation/change_follower.h"
 #include "simulation/dashboard_reader.h"
 #include "simulation/ledger_client.h"
+#include "simulation/lookup_reader.h"
 #include "simulation/order_prober.h"
 #include "simulation/query_runner.h"
 #include "simulation/reader.h"
@@ -50,6 +51,7 @@ class ClientHost {
   std::list<Reader> readers_;
   std::optional<DashboardReader> dashboard_reader_;
   std::list<LedgerClient> ledger_clients_;
+  std::optional<LookupReader> lookup_reader_;
   std::optional<OrderProber> order_prober_;
   std::optional<ChangeFollower> change_follower_;
   std::optional<VersionedWriter> versioned_writer_;

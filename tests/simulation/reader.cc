@@ -18,7 +18,8 @@ std::vector<RowKey> make_key_interval(RowKey first, RowKey end) {
   return std::views::iota(first, end) | std::ranges::to<std::vector>();
 }
 
-/// Returns some counters that the latest reads have seen, so that an index lookup finds rows.
+}  // namespace
+
 std::vector<Value> draw_recent_counters(Random& random, const History& history) {
   constexpr size_t kReadCount = 8;
   std::vector<Value> counters;
@@ -32,8 +33,6 @@ std::vector<Value> draw_recent_counters(Random& random, const History& history) 
   }
   return counters;
 }
-
-}  // namespace
 
 RecordedScan::RecordedScan(ClientProcess& process, Request request, Callback<void> on_done)
     : process_(process), request_(std::move(request)), on_done_(std::move(on_done)) {
@@ -87,7 +86,7 @@ void RecordedScan::read_batch() {
     if (!*batch) return finish_scan({});
     record_rows(**batch);
     const Duration delay = process_.workload.is_stopped ? 0s : request_.batch_delay;
-    process_.schedule_task(delay, [this] { read_batch(); });
+    process_.schedule_task(delay, lifetime_.guard_callback([this] { read_batch(); }));
   });
 }
 

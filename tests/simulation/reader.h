@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "io/lifetime.h"
 #include "simulation/workload.h"
 
 namespace nyala::simulation {
@@ -38,8 +39,11 @@ class RecordedScan {
   Request request_;
   Callback<void> on_done_;
   std::unique_ptr<Scanner> scanner_;
+  Lifetime lifetime_;
 };
 
+/// Returns some counters that the latest reads have seen, so that an index lookup finds rows.
+std::vector<Value> draw_recent_counters(Random& random, const History& history);
 /// Returns a request for every key and column at the latest snapshot.
 RecordedScan::Request make_full_scan(const ClientProcess& process);
 RecordedScan::Request make_point_read(const ClientProcess& process, RowKey key);

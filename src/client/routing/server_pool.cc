@@ -5,6 +5,7 @@
 #include "client/shared/shared_protocol.h"
 #include "protocol/admission_protocol.h"
 #include "protocol/query_protocol.h"
+#include "protocol/scan_batch_protocol.h"
 #include "protocol/transaction_protocol.h"
 
 namespace nyala::client_internal {
@@ -21,8 +22,8 @@ constexpr Duration kConditionPollInterval = 250ms;
 constexpr size_t kServersPerAvoidedServer = 3;
 
 bool is_read_method(RpcMethod method) {
-  return method == kLatestSnapshotMethod || method == kScanMethod || method == kReadChunkMethod ||
-         method == kRunTaskMethod;
+  return method == kLatestSnapshotMethod || method == kScanMethod || method == kScanBatchMethod ||
+         method == kReadChunkMethod || method == kRunTaskMethod;
 }
 
 }  // namespace

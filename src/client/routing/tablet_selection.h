@@ -26,6 +26,8 @@ class BoundPlan {
   bool has_key_list() const { return has_key_list_; }
   /// True if a secondary index serves the filter.
   bool uses_index() const { return uses_index_; }
+  /// Empty if a long key list is divided among the servers.
+  const SharedBytes& get_encoded_plan() const { return encoded_plan_; }
   /// Returns the request for `tablets`. A long key list is reduced to their keys. If some were
   /// split from the tablets of get_routes(), `bound_tablets` has the ID there of each, and is
   /// otherwise empty.

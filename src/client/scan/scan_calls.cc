@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "protocol/scan_batch_protocol.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -32,10 +33,10 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
               .snapshot = settings.timestamp,
               .has_small_calls = method == kReadChunkMethod || settings.plan->has_key_list(),
               // A stream divides its cursors itself.
-              .split_handling =
-                  method == kScanMethod && settings.snapshot_mode == SnapshotMode::kAtTimestamp
-                      ? SplitHandling::kFollow
-                      : SplitHandling::kFail}),
+              .split_handling = (method == kScanMethod || method == kScanBatchMethod) &&
+                                        settings.snapshot_mode == SnapshotMode::kAtTimestamp
+                                    ? SplitHandling::kFollow
+                                    : SplitHandling::kFail}),
       settings_(settings) {}
 
 ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Duration timeout) const {
@@ -89,6 +90,7 @@ Result<std::vector<TabletError>> PartialResultRead::handle_response(
         context_.router.observe_leader(*get_tablet_set().tablets[*position], address);
       }
     }
+    covered_tablets_ = response.covered_tablets;
     RETURN_IF_ERROR(add_result_(response.partial_result));
   }
   return std::move(response.errors);
@@ -105,12 +107,12 @@ void PartialResultRead::record_timing(const ScanResponse& response) {
                                   Duration());
 }
 
-MergedRead::MergedRead(Context& context, std::vector<RemoteTablet*> tablets,
-                       const ReadSettings& settings, const ScanPlan& plan)
-    : PartialResultRead(
-          context, std::move(tablets), settings,
-          [this](const SharedBytes& result) { return merger_.add_partial_result(result); }),
-      merger_(context, plan) {}
+std::vector<RemoteTablet*> PartialResultRead::list_covered_tablets() {
+  std::vector<RemoteTablet*> tablets;
+  for (const TabletId id : covered_tablets_)
+    tablets.push_back(get_tablet_set().tablets[get_position(id)]);
+  return tablets;
+}
 
 ChunkRead::ChunkRead(Context& context, std::vector<TabletCursor> cursors,
                      const ReadSettings& settings, size_t target_bytes)

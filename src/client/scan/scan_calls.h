@@ -8,7 +8,6 @@
 #include "client/routing/fan_out.h"
 #include "client/routing/tablet_selection.h"
 #include "client/scan.h"
-#include "client/scan/partial_result_merger.h"
 
 namespace nyala::client_internal {
 
@@ -63,6 +62,8 @@ class PartialResultRead : public ReadFanOut {
                     RpcMethod method = kScanMethod,
                     RequestEncoder encode_request = encode_message<ScanRequest>);
 
+  /// Returns the tablets of the partial result that the running ResultHandler has got.
+  std::vector<RemoteTablet*> list_covered_tablets();
   /// Requires that the fan-out has succeeded.
   const ScanTiming& get_timing() const { return timing_; }
 
@@ -74,20 +75,8 @@ class PartialResultRead : public ReadFanOut {
 
   const ResultHandler add_result_;
   const RequestEncoder encode_request_;
+  std::span<const TabletId> covered_tablets_;
   ScanTiming timing_;
-};
-
-class MergedRead : public PartialResultRead {
- public:
-  /// `plan` must outlive the read.
-  MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
-             const ScanPlan& plan);
-
-  /// Requires that the fan-out has succeeded. See PartialResultMerger.
-  void finish_merge(Callback<MergedRows> on_result) { merger_.finish_merge(std::move(on_result)); }
-
- private:
-  PartialResultMerger merger_;
 };
 
 /// The unread rest of one tablet.

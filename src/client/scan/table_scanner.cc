@@ -173,10 +173,12 @@ Result<void> TableScanner::bind_plan() {
   RETURN_IF_ERROR(check_names(*routes->table));
   ASSIGN_OR_RETURN(tablets_, select_tablets(*routes, &plan_));
   plan_.allows_group_pruning = is_prunable_plan(plan_);
-  std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
-    const TabletPosition position{tablet->origin_id, tablet->subbucket.get_first_offset()};
-    return position < options_.first_tablet || position >= options_.end_tablet;
-  });
+  if (is_scan_part(options_)) {
+    std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
+      const TabletPosition position{tablet->origin_id, tablet->subbucket.get_first_offset()};
+      return position < options_.first_tablet || position >= options_.end_tablet;
+    });
+  }
   bound_plan_ = std::make_shared<const BoundPlan>(routes, plan_);
   return {};
 }
@@ -213,7 +215,8 @@ void TableScanner::start_scan() {
 
 bool TableScanner::forward_scan() {
   if (!may_forward_ || uses_stream_ || tablets_.empty()) return false;
-  SharedBytes encoded_plan(encode_scan_plan(plan_));
+  SharedBytes encoded_plan = bound_plan_->get_encoded_plan();
+  if (encoded_plan.get_size() == 0) encoded_plan = SharedBytes(encode_scan_plan(plan_));
   if (encoded_plan.get_size() > kMaxForwardedPlanBytes) return false;
   if (options_.snapshot) {
     timestamp_ = options_.snapshot->timestamp;
@@ -272,9 +275,21 @@ void TableScanner::choose_snapshot() {
       context_.servers.is_avoided(*leader) ||
       !std::ranges::all_of(tablets_,
                            [&](const auto* tablet) { return tablet->leader == leader; })) {
-    return start_choice(/*is_admitted=*/false);
+    return join_round();
   }
   start_reading(SnapshotMode::kLatest, {});
+}
+
+void TableScanner::join_round() {
+  if (uses_stream_ || !is_batchable_plan(context_, *bound_plan_))
+    return start_choice(/*is_admitted=*/false);
+  is_preparing_ = true;
+  round_waiter_ = context_.rounds.join_next_round(
+      [this, start_time = context_.scheduler.get_time()](RoundPacer::RoundHandle round) {
+        timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
+        round_ = std::move(round);
+        start_choice(/*is_admitted=*/false);
+      });
 }
 
 void TableScanner::wait_for_admission() {
@@ -348,6 +363,7 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
 }
 
 void TableScanner::handle_merged_read(const Result<void>& result) {
+  round_.reset();
   if (!result) return handle_read_failure(result.error());
   timestamp_ = merged_read_->get_timestamp();
   timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
@@ -431,6 +447,7 @@ std::unique_ptr<SnapshotLease> TableScanner::start_lease(Timestamp timestamp) {
 void TableScanner::stop_reading() {
   is_preparing_ = false;
   admission_.reset();
+  round_waiter_.reset();
   choice_.reset();
   fetch_timer_.cancel_timer();
   merged_read_.reset();
@@ -447,6 +464,7 @@ void TableScanner::fail_scan(Error error) {
   }
   stop_reading();
   view_token_.reset();
+  round_.reset();
   merged_result_.reset();
   error_ = add_context(error, describe_scan(*table_)).error();
   deliver_batch();

@@ -7,6 +7,8 @@
 
 #include "client/scan.h"
 #include "client/scan/admission_round.h"
+#include "client/scan/merged_read.h"
+#include "client/scan/round_pacer.h"
 #include "client/scan/row_stream.h"
 #include "client/scan/scan_calls.h"
 #include "client/shared/forwarded_read.h"
@@ -59,6 +61,8 @@ class TableScanner : public Scanner {
   bool read_view();
   void handle_view_result(std::optional<ViewResult> result, MonotonicTime start_time);
   void choose_snapshot();
+  /// Calls start_choice, for a plan that can share requests together with those of the next round.
+  void join_round();
   /// Calls start_choice once the leaders' servers admit another query.
   void wait_for_admission();
   /// Overloaded servers reject the scans of a query that is not `is_admitted`.
@@ -105,6 +109,9 @@ class TableScanner : public Scanner {
   /// The master has answered a request for the routes that this scan sent.
   bool has_verified_routes_ = false;
   std::unique_ptr<AdmissionRound> admission_;
+  std::shared_ptr<RoundPacer::StartCallback> round_waiter_;
+  /// Lasts until the servers have answered.
+  RoundPacer::RoundHandle round_;
   std::unique_ptr<SnapshotChoice> choice_;
   Timer fetch_timer_;
   std::unique_ptr<MergedRead> merged_read_;

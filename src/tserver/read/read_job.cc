@@ -12,6 +12,8 @@ namespace {
 
 /// A job yields to lighter ones that start within this multiple of its CPU time.
 constexpr int kDueTimeFactor = 4;
+/// A job that waits for the disk may run for this multiple of ReadInput::max_cpu_time.
+constexpr int kMaxRunTimeFactor = 8;
 constexpr Duration kMaxTaskCpuTime = std::chrono::milliseconds(2);
 /// Ends a task whose steps wait for the disk, and so use little CPU time.
 constexpr size_t kMaxTaskStepCount = 64;
@@ -84,6 +86,11 @@ bool ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
   ++worker_count_;
   submit_worker(make_worker_state(std::move(worker)));
   return true;
+}
+
+void ReadJob::release_response() {
+  get_queue().submit_task(get_due_time(),
+                          [self = shared_from_this()] { self->finish_worker(nullptr, true); });
 }
 
 TaskPriority ReadJob::get_priority() const {
@@ -162,6 +169,11 @@ Result<void> ReadJob::check_call() const {
   }
   if (resources_.environment.get_loop().get_monotonic_time() >= input_.deadline) {
     return make_error(ErrorCode::kTimedOut, "the read did not finish within its timeout");
+  }
+  if (input_.max_cpu_time &&
+      (get_cpu_time() + Duration(remaining_nanoseconds_.load()) > *input_.max_cpu_time ||
+       get_elapsed_time() - queue_wait_ > kMaxRunTimeFactor * *input_.max_cpu_time)) {
+    return make_error(ErrorCode::kTimedOut, "the read needs more time than its batch allows");
   }
   return {};
 }
@@ -321,6 +333,7 @@ void ReadJob::prefetch_metadata(size_t depth, std::span<const ColumnId> columns)
 }
 
 void ReadJob::open_snapshots() {
+  if (!input_.targets.empty() && input_.targets.front().snapshot) return;
   for (size_t depth = 0; depth < TabletStore::kColumnDepth; ++depth) prefetch_metadata(depth, {});
   std::vector<ReadTarget> opened_targets;
   opened_targets.reserve(input_.targets.size());

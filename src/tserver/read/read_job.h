@@ -63,7 +63,7 @@ struct ReadTarget {
   /// Counts a schema change that waits for prepared transactions. It may have added a range that
   /// has rows already.
   uint32_t min_request_version = 0;
-  /// Set by ReadJob before prepare_job.
+  /// Set by ReadJob before prepare_job, unless all targets have one already.
   std::shared_ptr<const TabletSnapshot> snapshot;
   /// If set, `snapshot` has these changes instead of the tablet's rows.
   std::optional<ChangeSelection> changes;
@@ -87,6 +87,8 @@ struct ReadInput {
   bool has_low_priority = false;
   /// The job runs even if it has no targets, because it reads something else.
   bool runs_without_targets = false;
+  /// If set, the job fails with kTimedOut once it expects to need more, or has run for much longer.
+  std::optional<Duration> max_cpu_time;
   /// What the job reserves for the growth of its state, because an earlier run could not grow.
   size_t growth_reservation_bytes = 0;
   /// See ScanResponse.
@@ -198,6 +200,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// Drops `worker` and returns false if no memory is spare, so the other workers must be able to
   /// do its work.
   bool add_worker(std::unique_ptr<ReadWorker> worker);
+  /// Delays encode_response until release_response, which needs no running step.
+  void defer_response() { ++worker_count_; }
+  void release_response();
   /// Returns `error`, and blames `target` if it came from the tablet's files.
   std::unexpected<Error> attribute_error(const ReadTarget& target, Error error);
   void add_counters(const ScanCounters& counters);

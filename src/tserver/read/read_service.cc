@@ -7,6 +7,7 @@
 
 #include "tserver/read/checksum_job.h"
 #include "tserver/read/chunk_job.h"
+#include "tserver/read/scan_batch_job.h"
 #include "tserver/read/scan_job.h"
 
 namespace nyala {
@@ -66,6 +67,7 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
   register_handler(kLatestSnapshotMethod, &ReadService::handle_latest_snapshot);
   register_handler(kCheckVersionMethod, &ReadService::handle_check_version);
   register_handler(kScanMethod, &ReadService::handle_scan);
+  register_handler(kScanBatchMethod, &ReadService::handle_scan_batch);
   register_handler(kReadChunkMethod, &ReadService::handle_read_chunk);
   register_handler(kChecksumMethod, &ReadService::handle_checksum);
 }
@@ -163,6 +165,21 @@ void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder
               .may_be_point_read = may_be_point_read,
               .create_job = std::move(create_job),
               .responder = std::move(responder)});
+}
+
+void ReadService::handle_scan_batch(const SharedBytes& encoded, RpcResponder responder) {
+  Result<ScanRequest> request = decode_message<ScanRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  Result<BatchedPlans> batch = decode_message<BatchedPlans>(request->plan);
+  if (!batch) return responder.send_error(batch.error());
+  request->plan = batch->plans.front();
+  warmer_.observe_scan(*request);
+  // The wait for the snapshot must not depend on the keys of one plan.
+  request->plan = {};
+  start_table_read(*std::move(request), std::move(responder),
+                   [this, batch = *std::move(batch)](ReadInput input) {
+                     return create_scan_batch_job(resources_, std::move(input), batch);
+                   });
 }
 
 void ReadService::handle_read_chunk(const SharedBytes& encoded, RpcResponder responder) {

@@ -93,6 +93,7 @@ class ReadService {
   void handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder);
   void handle_check_version(const SharedBytes& encoded, RpcResponder responder);
   void handle_scan(const SharedBytes& encoded, RpcResponder responder);
+  void handle_scan_batch(const SharedBytes& encoded, RpcResponder responder);
   void handle_read_chunk(const SharedBytes& encoded, RpcResponder responder);
   void handle_checksum(const SharedBytes& encoded, RpcResponder responder);
 

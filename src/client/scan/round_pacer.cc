@@ -1,0 +1,44 @@
+#include "client/scan/round_pacer.h"
+
+namespace nyala::client_internal {
+namespace {
+
+/// A round costs the client about a quarter of this per server. See
+/// journal/design/shared-rounds.md.
+constexpr Duration kIntervalPerServer = std::chrono::microseconds(100);
+constexpr Duration kMaxInterval = std::chrono::milliseconds(10);
+
+}  // namespace
+
+std::shared_ptr<RoundPacer::StartCallback> RoundPacer::join_next_round(StartCallback on_start) {
+  auto waiter = std::make_shared<StartCallback>(std::move(on_start));
+  waiters_.push_back(waiter);
+  schedule_round();
+  return waiter;
+}
+
+void RoundPacer::schedule_round() {
+  if (waiters_.empty() || is_start_deferred_) return;
+  const Duration interval = std::min(
+      kIntervalPerServer * static_cast<int64_t>(servers_.get_server_count()), kMaxInterval);
+  const Duration delay = last_start_time_ + interval - scheduler_.get_time();
+  if (last_round_.expired() || delay <= Duration()) {
+    is_start_deferred_ = true;
+    timer_.cancel_timer();
+    scheduler_.get_loop().defer_task(lifetime_.guard_callback([this] { start_round(); }));
+  } else if (!timer_.is_pending()) {
+    timer_.start_timer(delay, [this] { start_round(); });
+  }
+}
+
+void RoundPacer::start_round() {
+  is_start_deferred_ = false;
+  last_start_time_ = scheduler_.get_time();
+  const RoundHandle round(this, lifetime_.guard_callback([this](void*) { schedule_round(); }));
+  last_round_ = round;
+  for (const std::weak_ptr<StartCallback>& waiter : std::exchange(waiters_, {})) {
+    if (const std::shared_ptr<StartCallback> on_start = waiter.lock()) (*on_start)(round);
+  }
+}
+
+}  // namespace nyala::client_internal

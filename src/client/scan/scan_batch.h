@@ -1,0 +1,62 @@
+// Sends the plans of several scans with one request per server.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "client/scan/scan_calls.h"
+
+namespace nyala::client_internal {
+
+/// One scan's share of a ScanBatch.
+class BatchMember {
+ public:
+  /// Has the rows of some tablets. It must not destroy any member.
+  virtual void add_batched_result(const SharedBytes& partial_result) = 0;
+  /// The last call. After success, the member must read `omitted_tablets` by itself. It may destroy
+  /// any member.
+  virtual void finish_batch(const Result<void>& result, std::vector<RemoteTablet*> omitted_tablets,
+                            const ScanTiming& timing, const ScanMetadata& metadata) = 0;
+
+ protected:
+  ~BatchMember() = default;
+};
+
+/// The scans of the same tablets at the same snapshot that began in one iteration of the loop. It
+/// sends its requests at the end of that iteration. Its members own it, so it is cancelled with the
+/// last of them.
+class ScanBatch : public std::enable_shared_from_this<ScanBatch> {
+ public:
+  /// Returns the batch that `member` has joined. Requires SnapshotMode::kAtTimestamp.
+  static std::shared_ptr<ScanBatch> join_batch(Context& context, BatchMember& member,
+                                               const ReadSettings& settings,
+                                               const std::vector<RemoteTablet*>& tablets);
+
+  ScanBatch(Context& context, const ReadSettings& settings, std::vector<RemoteTablet*> tablets);
+
+  /// A member that is destroyed before finish_batch must call this.
+  void remove_member(const BatchMember& member);
+
+ private:
+  struct Entry {
+    /// Null once it has been removed.
+    BatchMember* member = nullptr;
+    SharedBytes plan;
+    std::vector<RemoteTablet*> omitted_tablets;
+  };
+
+  bool can_join(const ReadSettings& settings, const std::vector<RemoteTablet*>& tablets) const;
+  void send_requests();
+  Result<void> add_results(const SharedBytes& encoded);
+  void finish_members(const Result<void>& result);
+
+  Context& context_;
+  ReadSettings settings_;
+  const std::vector<RemoteTablet*> tablets_;
+  std::vector<Entry> entries_;
+  ScanMetadata metadata_;
+  std::optional<PartialResultRead> calls_;
+};
+
+}  // namespace nyala::client_internal
