@@ -7,6 +7,7 @@
 #include <ranges>
 #include <span>
 
+#include "common/bytes.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
@@ -17,6 +18,8 @@ extern "C" {
 #include <catalog/objectaddress.h>
 #include <catalog/pg_namespace_d.h>
 #include <catalog/pg_proc.h>
+#include <nodes/nodeFuncs.h>
+#include <rewrite/rewriteHandler.h>
 #include <rewrite/rowsecurity.h>
 #include <storage/proc.h>
 #include <storage/procsignal.h>
@@ -36,8 +39,13 @@ constexpr uint32_t kAllEntries = 0;
 
 struct SessionCatalogView {
   CatalogVersion version;
-  /// Each user-defined function that the session has called or inlined, with the calling role.
-  absl::flat_hash_set<std::pair<Oid, Oid>> used_functions;
+  /// Each user-defined function that the session has called or inlined, with the calling role, and
+  /// the hash of its serialize_function.
+  absl::flat_hash_map<std::pair<Oid, Oid>, uint64_t> used_functions;
+  /// A function has been invalidated since those hashes were computed.
+  bool has_stale_definitions = false;
+  /// How often one of them has changed.
+  uint64_t redefinition_count = 0;
 };
 
 struct CatalogInvalidations {
@@ -75,7 +83,7 @@ bool is_role_invalidated(const CatalogVersion& version, Oid role_id) {
 }
 
 bool has_changed_function(const CatalogVersion& version) {
-  for (const auto& [function_id, role_id] : get_view().used_functions) {
+  for (const auto& [function_id, role_id] : get_view().used_functions | std::views::keys) {
     if (is_object_invalidated(version, PROCOID, function_id)) return true;
     bool is_missing = false;
     if (is_role_invalidated(version, role_id) && pg_call([&] {
@@ -150,6 +158,30 @@ std::string serialize_function(Oid function_id, Oid role_id) {
   return definition;
 }
 
+// A grant to another role invalidates a function too, as does any overflow of the queue.
+uint64_t count_redefinitions() {
+  SessionCatalogView& view = get_view();
+  while (view.has_stale_definitions) {
+    const uint64_t invalidation_count = view.version.invalidation_count;
+    for (auto& [function, hash] : view.used_functions) {
+      const uint64_t current_hash = hash_bytes(serialize_function(function.first, function.second));
+      view.redefinition_count += std::exchange(hash, current_hash) != current_hash;
+    }
+    view.has_stale_definitions = view.version.invalidation_count != invalidation_count;
+  }
+  return view.redefinition_count;
+}
+
+/// Requires PostgreSQL mode.
+bool calls_user_function(Node* node, void*) {
+  if (node == nullptr) return false;
+  if (IsA(node, Query))
+    return query_tree_walker(castNode(Query, node), calls_user_function, nullptr, 0);
+  const auto is_user_function = [](Oid id, void*) { return id >= FirstNormalObjectId; };
+  return check_functions_in_node(node, is_user_function, nullptr) ||
+         expression_tree_walker(node, calls_user_function, nullptr);
+}
+
 bool can_use_schema(Oid schema_id, Oid role_id) {
   bool is_missing = false;
   return pg_call([&] {
@@ -162,7 +194,12 @@ bool can_use_schema(Oid schema_id, Oid role_id) {
 
 void record_function_use(Oid function_id) {
   if (function_id >= FirstNormalObjectId && IsNormalProcessingMode()) {
-    cpp_call([&] { get_view().used_functions.emplace(function_id, GetUserId()); });
+    cpp_call([&] {
+      const std::pair key(function_id, GetUserId());
+      if (get_view().used_functions.contains(key)) return;
+      const uint64_t hash = hash_bytes(serialize_function(key.first, key.second));
+      get_view().used_functions.emplace(key, hash);
+    });
   }
 }
 
@@ -170,6 +207,7 @@ void record_invalidation(int cache_id, uint32_t hash_value) {
   // A role can inherit any membership.
   if (cache_id == AUTHMEMMEMROLE) hash_value = kAllEntries;
   cpp_call([&] {
+    get_view().has_stale_definitions |= cache_id == PROCOID;
     get_invalidations().counts[{cache_id, hash_value}] = ++get_view().version.invalidation_count;
   });
 }
@@ -218,33 +256,36 @@ CatalogUse::CatalogUse(CatalogVersion version, const PlannedStmt* planned, List*
   foreach_node(PlanInvalItem, item, planned != nullptr ? planned->invalItems : NIL) {
     if (item->cacheId >= 0) objects_.emplace_back(item->cacheId, item->hashValue);
   }
-  const auto is_enforced = [](const auto& policies) { return !policies.empty() && policies[0]; };
-  if (!objects_.empty() && std::ranges::any_of(applied_policies_, is_enforced))
-    record_function_definitions();
+  if (permissions != NIL) redefinition_count_ = count_redefinitions();
   if (version.invalidation_count != get_view().version.invalidation_count) {
     applied_policies_.clear();
-    functions_.clear();
+    redefinition_count_.reset();
   }
 }
 
-void CatalogUse::record_function_definitions() {
-  for (const Oid function_id : get_view().used_functions | std::views::keys) {
-    const uint32_t hash_value =
-        pg_call([&] { return GetSysCacheHashValue1(PROCOID, ObjectIdGetDatum(function_id)); });
-    if (std::ranges::contains(objects_, std::pair<int, uint32_t>(PROCOID, hash_value)))
-      functions_.push_back({hash_value, function_id, serialize_function(function_id, user_id_)});
-  }
-}
-
-// A grant to another role invalidates a function too, as does any overflow of the queue.
-bool CatalogUse::has_redefined_function() const {
-  return std::ranges::any_of(objects_, [&](const auto& object) {
-    if (object.first != PROCOID || !is_invalidated(version_, PROCOID, object.second)) return false;
-    const auto known =
-        std::ranges::find(functions_, object.second, &FunctionDefinition::hash_value);
-    return known == functions_.end() ||
-           known->definition != serialize_function(known->function_id, user_id_);
+bool CatalogUse::has_restricting_function(const RTEPermissionInfo& permission,
+                                          bool has_policies) const {
+  if (!has_policies && pg_call([&] { return get_rel_relkind(permission.relid); }) != RELKIND_VIEW)
+    return false;
+  const OpenRelation open_relation(permission.relid, NoLock);
+  const Relation relation = open_relation.get_relation();
+  return pg_call([&] {
+    if (!has_policies) {
+      return relation->rd_rel->relowner != user_id_ &&
+             calls_user_function(reinterpret_cast<Node*>(get_view_query(relation)), nullptr);
+    }
+    foreach_ptr(RowSecurityPolicy, policy, relation->rd_rsdesc->policies) {
+      if (calls_user_function(reinterpret_cast<Node*>(policy->qual), nullptr)) return true;
+    }
+    return false;
   });
+}
+
+// A plan lists neither the functions whose results it contains, nor those that it calls indirectly.
+// So every function that the session has used counts.
+bool CatalogUse::has_redefined_function() const {
+  return redefinition_count_ ? *redefinition_count_ != count_redefinitions()
+                             : has_changed_function(version_);
 }
 
 bool CatalogUse::revalidate_objects(bool checks_only_plan) {
@@ -273,11 +314,13 @@ void CatalogUse::check_access() const {
     if (!has_invalidations) continue;
     const Oid role_id = get_checked_role(*permission, user_id_);
     const std::vector<bool> policies = list_applied_policies(relation_id, role_id);
-    if (policies.empty() || !policies.front()) continue;
-    if (has_redefined_function() ||
-        (applied_policies_.empty()
-             ? is_role_invalidated(version_, role_id)
-             : policies != applied_policies_[foreach_current_index(permission)])) {
+    const bool has_policies = !policies.empty() && policies.front();
+    if (has_restricting_function(*permission, has_policies) && has_redefined_function())
+      throw_concurrent_ddl("A function of a policy or view has changed since the statement began.");
+    if (!has_policies) continue;
+    if (applied_policies_.empty()
+            ? is_role_invalidated(version_, role_id)
+            : policies != applied_policies_[foreach_current_index(permission)]) {
       throw_concurrent_ddl("The row security of a table has changed since the statement began.");
     }
   }

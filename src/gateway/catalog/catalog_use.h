@@ -5,7 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <cstdint>
-#include <string>
+#include <optional>
 #include <utility>
 #include <vector>
 
@@ -50,7 +50,8 @@ class CatalogUse {
   /// A plan does not list the functions that it calls indirectly, or whose results it contains. So
   /// every function that the session has used counts, unless `checks_only_plan`.
   bool revalidate_objects(bool checks_only_plan = false);
-  /// Throws if the current catalog denies the role a relation, or applies other policies to it.
+  /// Throws if the current catalog denies the role a relation, or selects its rows otherwise: by
+  /// other policies, or by a redefined function in a policy or in another role's view.
   void check_access() const;
   /// True if both are equal apart from their versions.
   bool has_same_objects(const CatalogUse& other) const;
@@ -58,14 +59,8 @@ class CatalogUse {
   void copy_permissions(MemoryContext context);
 
  private:
-  struct FunctionDefinition {
-    uint32_t hash_value = 0;
-    Oid function_id = InvalidOid;
-    std::string definition;
-  };
-
-  void record_function_definitions();
   bool has_changed_objects() const;
+  bool has_restricting_function(const RTEPermissionInfo& permission, bool has_policies) const;
   bool has_redefined_function() const;
   bool has_permissions() const;
   bool has_privileges(const RTEPermissionInfo& permission) const;
@@ -80,8 +75,8 @@ class CatalogUse {
   std::vector<std::vector<bool>> applied_policies_;
   /// The cache ID and hash value of each function and type.
   std::vector<std::pair<int, uint32_t>> objects_;
-  /// Of those functions, if row security applies. It is empty unless known for `version_`.
-  std::vector<FunctionDefinition> functions_;
+  /// The session's count of redefined functions. It is absent unless known for `version_`.
+  std::optional<uint64_t> redefinition_count_;
 };
 
 }  // namespace nyala

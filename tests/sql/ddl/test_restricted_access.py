@@ -42,9 +42,10 @@ def change_and_insert(gateway_pair, change):
     )
 
 
-def run_delayed_query(gateway_pair, change, scans):
+def run_delayed_query(gateway_pair, change, scans, earlier_query="SELECT"):
     """Returns the result of a query that waits before its first scan until `change` is in force."""
     holder, reader = gateway_pair.open_session(0), gateway_pair.open_role_session(0)
+    reader.execute(earlier_query)
     key = fetch_value(reader, "SELECT pg_backend_pid()")
     holder.execute(f"SELECT pg_advisory_lock({key})")
     query = f"SELECT -1 FROM pg_advisory_lock({key}) UNION ALL {scans}"
@@ -77,6 +78,52 @@ def test_statement_with_a_late_snapshot(gateway_pair, case, scans):
     create_tariffs(gateway_pair, setup)
     expected = "40001" if setup else "42501"
     assert run_delayed_query(gateway_pair, restriction, scans) == expected
+
+
+LIMIT_SQL = "CREATE OR REPLACE FUNCTION get_limit() RETURNS int {} RETURN {}"
+# The planner inlines or evaluates each function, and keeps the plan of a PL/pgSQL expression.
+NESTED_SQL = """CREATE FUNCTION get_inlined() RETURNS int STABLE RETURN get_limit();
+    CREATE FUNCTION get_cached() RETURNS int IMMUTABLE LANGUAGE plpgsql
+        AS 'BEGIN RETURN get_limit(); END'"""
+RESTRICTIONS = {
+    "policy": POLICY_SQL + "USING (id < $limit); CREATE VIEW visible WITH (security_invoker) AS "
+    "TABLE tariffs",
+    "view": "CREATE VIEW visible AS SELECT * FROM tariffs WHERE id < $limit",
+}
+
+
+def create_limited_view(gateway_pair, restriction, limit, volatility):
+    create_tariffs(
+        gateway_pair,
+        f"""{LIMIT_SQL.format(volatility, 9)}; {NESTED_SQL};
+        {RESTRICTIONS[restriction].replace("$limit", limit)}; GRANT SELECT ON visible TO {{0}}""",
+    )
+
+
+@pytest.mark.parametrize("restriction", RESTRICTIONS)
+@pytest.mark.parametrize("volatility", ["IMMUTABLE", "STABLE"])
+@pytest.mark.parametrize("limit", ["get_limit()", "get_inlined()", "get_cached()"])
+def test_statement_with_the_result_of_a_replaced_function(
+    gateway_pair, restriction, limit, volatility
+):
+    create_limited_view(gateway_pair, restriction, limit, volatility)
+    change = LIMIT_SQL.format(volatility, 1)
+    assert run_delayed_query(gateway_pair, change, "TABLE visible", "TABLE visible") == "40001"
+
+
+def test_replaced_function_fails_no_query_of_a_view_without_one(gateway_pair):
+    create_limited_view(gateway_pair, "view", "9", "IMMUTABLE")
+    change = LIMIT_SQL.format("IMMUTABLE", 1)
+    rows = run_delayed_query(gateway_pair, change, "TABLE visible", "SELECT get_limit()")
+    assert sorted(rows) == [(-1,), (0,), (1,)]
+
+
+def test_function_that_was_replaced_earlier_fails_no_statement(gateway_pair):
+    create_limited_view(gateway_pair, "policy", "get_limit()", "IMMUTABLE")
+    reader = gateway_pair.open_role_session(0)
+    assert try_statement(reader, "TABLE visible") == [(0,)]
+    change_and_insert(gateway_pair, LIMIT_SQL.format("IMMUTABLE", 1))
+    assert try_statement(reader, "TABLE visible") == [(0,)]
 
 
 def test_unrelated_membership_fails_no_statement(gateway_pair):
