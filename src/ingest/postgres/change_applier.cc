@@ -34,11 +34,16 @@ std::unexpected<Error> reject_change(const TargetTable& target, std::string_view
 }  // namespace
 
 ChangeApplier::ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets,
-                             std::set<uint32_t>& ambiguous_oids)
-    : sink_(sink), ambiguous_oids_(ambiguous_oids) {
+                             PostgresConnection& source, const RowFilters& filters,
+                             std::set<uint32_t>& stale_oids)
+    : sink_(sink), stale_oids_(stale_oids) {
   for (TargetTable& target : targets) {
     const uint32_t oid = target.get_source().oid;
-    tables_.emplace(oid, TableState{std::move(target)});
+    TableState& table = tables_.emplace(oid, TableState{std::move(target)}).first->second;
+    if (const auto filter = filters.find(oid); filter != filters.end()) {
+      table.filter_check =
+          RowFilterCheck::create_check(source, filter->second, table.target.get_source());
+    }
   }
 }
 
@@ -89,8 +94,10 @@ Result<uint64_t> ChangeApplier::stage_transactions(std::span<const SourceTransac
   RETURN_IF_ERROR(
       visit_messages(transactions, std::bind_front(&ChangeApplier::apply_message, this)));
   RETURN_IF_ERROR(stage_buffer());
-  for (const auto& [oid, pending] : pending_tables_)
+  for (const auto& [oid, pending] : pending_tables_) {
+    RETURN_IF_ERROR(check_filter(*pending.table));
     RETURN_IF_ERROR(pending.moved_rows.stage_stored_values(sink_, pending.table->target));
+  }
   for (const SourceTransaction& transaction : transactions)
     RETURN_IF_ERROR(transaction.messages.verify_checksum());
   return change_count_;
@@ -125,7 +132,7 @@ Result<void> ChangeApplier::update_layout(std::string_view message) {
     // Either a later column had the name, or an earlier one was published, for some time.
     const RelationMessage::Column& sent = relation.columns[index];
     if (sent.name != column.name) {
-      ambiguous_oids_.insert(relation.table_oid);
+      stale_oids_.insert(relation.table_oid);
       return make_error(
           ErrorCode::kUnavailable,
           "source table {} had another column at the index of \"{}\", and needs a reload",
@@ -187,6 +194,12 @@ Result<void> ChangeApplier::apply_message(std::string_view message, size_t numbe
   if (pending == nullptr) return {};
   ++change_count_;
   if (number < pending->truncation_number) return {};
+  if (auto& check = pending->table->filter_check; check && kind != PgoutputMessageKind::kDelete) {
+    // An update whose old row is excluded would have been sent as an insert, with all values.
+    for (const Tuple* tuple : {&row_.old_tuple, &row_.new_tuple}) {
+      if (!tuple->empty() && check->add_row(*tuple)) RETURN_IF_ERROR(check_filter(*pending->table));
+    }
+  }
   RETURN_IF_ERROR(apply_row(kind, *pending));
   return changes_.get_size_bytes() < kMaxBufferBytes ? Result<void>() : stage_buffer();
 }
@@ -224,6 +237,17 @@ Result<void> ChangeApplier::apply_row(PgoutputMessageKind kind, PendingTable& pe
   const bool is_partial = !is_moved && has_unchanged_values(tuple);
   return target.add_row(changes_, is_partial ? OperationKind::kUpdate : OperationKind::kUpsert,
                         tuple);
+}
+
+Result<void> ChangeApplier::check_filter(TableState& table) {
+  if (!table.filter_check) return {};
+  ASSIGN_OR_RETURN(const bool is_accepted, table.filter_check->check_rows());
+  if (is_accepted) return {};
+  const SourceTable& source = table.target.get_source();
+  stale_oids_.insert(source.oid);
+  return make_error(ErrorCode::kUnavailable,
+                    "source table {} was published without its row filter, and needs a reload",
+                    source.get_sql_name());
 }
 
 Result<void> ChangeApplier::stage_buffer() {

@@ -6,6 +6,7 @@
 
 #include "ingest/postgres/moved_rows.h"
 #include "ingest/postgres/replication_stream.h"
+#include "ingest/postgres/row_filter_check.h"
 
 namespace nyala {
 
@@ -13,10 +14,11 @@ namespace nyala {
 /// copy supplies them, and fails at a change of a table whose known columns or key are different.
 class ChangeApplier {
  public:
-  /// If a message does not tell which values are a table's columns, its OID is added to
-  /// `ambiguous_oids`, and the call gives kUnavailable. The references must outlive the object.
-  ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets,
-                std::set<uint32_t>& ambiguous_oids);
+  /// If a message does not tell which values are a table's columns, or `source` finds that its
+  /// filter excludes a row, the table's OID is added to `stale_oids`, and the call gives
+  /// kUnavailable. The references must outlive the object.
+  ChangeApplier(ChangeSink& sink, std::vector<TargetTable> targets, PostgresConnection& source,
+                const RowFilters& filters, std::set<uint32_t>& stale_oids);
 
   /// Returns the number of changes. Requires that the target tables have the preceding
   /// transactions, and that the sink has no staged changes of them. With `skips_truncations`, the
@@ -40,6 +42,7 @@ class ChangeApplier {
 
   struct TableState {
     TargetTable target;
+    std::optional<RowFilterCheck> filter_check;
     TupleLayout committed_layout;
   };
 
@@ -63,10 +66,11 @@ class ChangeApplier {
   Result<void> inspect_message(std::string_view message, size_t number);
   Result<void> apply_message(std::string_view message, size_t number);
   Result<void> apply_row(PgoutputMessageKind kind, PendingTable& pending);
+  Result<void> check_filter(TableState& table);
   Result<void> stage_buffer();
 
   ChangeSink& sink_;
-  std::set<uint32_t>& ambiguous_oids_;
+  std::set<uint32_t>& stale_oids_;
   std::map<uint32_t, TableState> tables_;
   absl::node_hash_map<uint32_t, PendingTable> pending_tables_;
   RowMessage row_;

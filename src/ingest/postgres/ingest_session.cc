@@ -34,7 +34,7 @@ class IngestSession {
   Result<void> replicate_tables() {
     RETURN_IF_ERROR(recover_state());
     Result<void> result = advance_tables();
-    if (!ambiguous_oids_.empty()) RETURN_IF_ERROR(mark_stale(ambiguous_oids_));
+    if (!stale_oids_.empty()) RETURN_IF_ERROR(mark_stale(stale_oids_));
     // The error may stem from a table that a user has just dropped or renamed.
     if (!result && !needs_new_session(result.error()) &&
         result.error().code != ErrorCode::kCancelled)
@@ -82,10 +82,20 @@ class IngestSession {
       return make_error(ErrorCode::kInvalidArgument, "publication {} has no table",
                         quote_identifier(context_.options.publication_name));
     }
+    if (has_stream()) RETURN_IF_ERROR(load_row_filters());
     if (!has_changes) RETURN_IF_ERROR(follow_stream(std::nullopt));
     if (!deferred_error_) return copy_snapshot();
     RETURN_IF_ERROR(follow_stream(log_end_));
     return std::unexpected(*deferred_error_);
+  }
+
+  /// Requires that no stream is open. A later change of a filter makes its table stale.
+  Result<void> load_row_filters() {
+    std::jthread releaser;
+    // The holder of a lock may be waiting for the stream.
+    if (visibility_.may_await_stream) releaser = start_releasing_commits(context_.source);
+    ASSIGN_OR_RETURN(row_filters_, read_row_filters(source_, context_.options.publication_name));
+    return {};
   }
 
   Result<void> reset_state() {
@@ -131,6 +141,15 @@ class IngestSession {
     return find_schema_changes(store_.get_state().tables, tables);
   }
 
+  std::set<uint32_t> list_enum_value_oids() const {
+    std::set<uint32_t> oids;
+    for (const ReplicatedTable& table : store_.get_state().tables | std::views::values) {
+      for (const SourceColumn& column : table.source.columns)
+        oids.insert_range(column.enum_values | std::views::transform(&SourceEnumValue::oid));
+    }
+    return oids;
+  }
+
   /// Returns true if the source's current catalog requires a copy, or has set deferred_error_.
   Result<bool> check_catalog() {
     const MonotonicTime start_time = std::chrono::steady_clock::now();
@@ -144,6 +163,11 @@ class IngestSession {
       // A commit that is invisible after that has held all its locks.
       ASSIGN_OR_RETURN(const TransactionVisibility later_visibility, read_visibility(source_));
       if (later_visibility.may_await_stream) visibility_ = later_visibility;
+    }
+    if (!visibility_.is_standby) {
+      ASSIGN_OR_RETURN(may_have_invisible_ddl_,
+                       may_have_invisible_ddl(source_, context_.options.publication_name,
+                                              list_enum_value_oids()));
     }
     ASSIGN_OR_RETURN(const SchemaChanges changes, read_schema_changes(source_));
     const Duration duration = std::chrono::steady_clock::now() - start_time;
@@ -189,6 +213,21 @@ class IngestSession {
       ASSIGN_OR_RETURN(const TransactionVisibility visibility, read_visibility(source_));
       if (visibility.is_visible(transaction.id)) return {};
       std::this_thread::sleep_for(kBatchTimeout);
+    }
+    return make_error(ErrorCode::kCancelled, "interrupted by a signal");
+  }
+
+  /// Repeats check_catalog until it returns true or clears may_have_invisible_ddl_. Requires that
+  /// no stream is open.
+  Result<bool> wait_for_invisible_ddl() {
+    context_.ingest.report_notice(
+        "waiting for a transaction of the source that changes the publication or an enum value");
+    while (!context_.ingest.is_stop_requested()) {
+      if (visibility_.may_await_stream) RETURN_IF_ERROR(release_commits(context_.source, log_end_));
+      std::this_thread::sleep_until(
+          std::max(earliest_catalog_time_, std::chrono::steady_clock::now() + kBatchTimeout));
+      ASSIGN_OR_RETURN(const bool has_changes, check_catalog());
+      if (has_changes || !may_have_invisible_ddl_) return has_changes;
     }
     return make_error(ErrorCode::kCancelled, "interrupted by a signal");
   }
@@ -265,7 +304,7 @@ class IngestSession {
       ASSIGN_OR_RETURN(TargetTable target, bind_columns(table.source, tables_.at(oid)));
       targets.push_back(std::move(target));
     }
-    return ChangeApplier(context_.sink, std::move(targets), ambiguous_oids_);
+    return ChangeApplier(context_.sink, std::move(targets), source_, row_filters_, stale_oids_);
   }
 
   /// Commits the transactions up to `end_lsn`, or without one until check_catalog returns true.
@@ -287,6 +326,13 @@ class IngestSession {
         ASSIGN_OR_RETURN(const bool has_changes, check_catalog_after(batch));
         if (has_changes) return {};
         if (batch.transactions.empty()) RETURN_IF_ERROR(catalog_.poll_table_names(tables_));
+      }
+      if (!end_lsn && may_have_invisible_ddl_ && !batch.transactions.empty()) {
+        stream.reset();
+        ASSIGN_OR_RETURN(const bool has_changes, wait_for_invisible_ddl());
+        if (has_changes) return {};
+        ASSIGN_OR_RETURN(stream, open_stream(end_lsn, /*merges_transactions=*/false));
+        continue;
       }
       const auto hidden_ddl = std::ranges::find_if(
           batch.transactions, [&](const auto& entry) { return !end_lsn && has_hidden_ddl(entry); });
@@ -610,9 +656,11 @@ class IngestSession {
   /// The target of each table of the state.
   std::map<uint32_t, TableHandle> tables_;
   /// See ChangeApplier.
-  std::set<uint32_t> ambiguous_oids_;
-  /// These five are of the last check_catalog. The first is empty unless commits await the stream.
+  std::set<uint32_t> stale_oids_;
+  RowFilters row_filters_;
+  /// These six are of the last check_catalog. The first is empty unless commits await the stream.
   std::vector<uint32_t> ddl_transaction_ids_;
+  bool may_have_invisible_ddl_ = false;
   bool has_stale_tables_ = false;
   TransactionVisibility visibility_;
   Lsn log_end_;

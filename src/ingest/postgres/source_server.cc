@@ -24,6 +24,17 @@ Result<std::vector<uint32_t>> list_lock_holders(PostgresConnection& connection,
   return ids;
 }
 
+/// Whether the transaction in the column `xmax` is running. The snapshot provides the epoch of that
+/// ID, which can be a subtransaction's. The bounds on its age exclude 0, and a multixact ID that
+/// pg_xact_status would reject.
+std::string format_running_condition(std::string_view xmax) {
+  return fmt::format(R"sql(
+    CASE WHEN age({0}) BETWEEN 1 AND 2147483646 THEN 'in progress' = (
+      SELECT pg_xact_status((id_limit::text::int8 + age(id_limit::xid) - age({0}))::text::xid8)
+      FROM pg_snapshot_xmax(pg_current_snapshot()) id_limit) END)sql",
+                     xmax);
+}
+
 }  // namespace
 
 bool TransactionVisibility::is_visible(uint32_t transaction_id) const {
@@ -80,8 +91,6 @@ Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connecti
                                                     const std::string& publication_name,
                                                     const std::set<uint32_t>& table_oids) {
   // A change of the publication's options holds no lock, but sets xmax of the visible catalog row.
-  // The snapshot provides the epoch of that ID, which can be a subtransaction's. The bounds on its
-  // age exclude 0, and a multixact ID that pg_xact_status would reject.
   constexpr std::string_view kCondition = R"sql(
     entry.relation = ANY ('{{{}}}')
       AND entry.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')
@@ -89,15 +98,39 @@ Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connecti
       AND EXISTS (SELECT FROM pg_enum WHERE enumtypid = entry.objid)
     OR entry.classid = 'pg_publication'::regclass
     OR EXISTS (
-      SELECT FROM pg_publication publication, pg_snapshot_xmax(pg_current_snapshot()) id_limit
+      SELECT FROM pg_publication publication
       WHERE CASE WHEN pubname <> {} THEN false
         WHEN publication.oid IN (SELECT objid FROM entry WHERE classid = 'pg_publication'::regclass)
           THEN true
-        WHEN age(publication.xmax) BETWEEN 1 AND 2147483646 THEN 'in progress' = pg_xact_status(
-          (id_limit::text::int8 + age(id_limit::xid) - age(publication.xmax))::text::xid8)
+        ELSE {}
       END))sql";
   return list_lock_holders(connection, fmt::format(kCondition, fmt::join(table_oids, ","),
-                                                   quote_literal(publication_name)));
+                                                   quote_literal(publication_name),
+                                                   format_running_condition("publication.xmax")));
+}
+
+Result<bool> may_have_invisible_ddl(PostgresConnection& connection,
+                                    const std::string& publication_name,
+                                    const std::set<uint32_t>& enum_value_oids) {
+  // Only its activity shows that a transaction has not committed. That of another role needs
+  // pg_read_all_stats. A change that only adds a catalog row removes nothing from the stream.
+  constexpr std::string_view kQuery = R"sql(
+    WITH publication AS (SELECT oid, xmax AS id FROM pg_publication WHERE pubname = {})
+    SELECT 1 FROM (
+      SELECT id FROM publication
+      UNION ALL SELECT xmax FROM pg_publication_rel WHERE prpubid = (SELECT oid FROM publication)
+      UNION ALL
+      SELECT xmax FROM pg_publication_namespace WHERE pnpubid = (SELECT oid FROM publication)
+      UNION ALL SELECT xmax FROM pg_enum WHERE oid = ANY ('{{{}}}')) changer
+    WHERE {} AND NOT EXISTS (
+      SELECT FROM pg_stat_activity WHERE backend_xid = changer.id
+        AND (state LIKE 'idle in transaction%' OR wait_event_type = 'Lock'))
+    LIMIT 1)sql";
+  ASSIGN_OR_RETURN(const TextRows rows,
+                   connection.execute_sql(fmt::format(kQuery, quote_literal(publication_name),
+                                                      fmt::join(enum_value_oids, ","),
+                                                      format_running_condition("changer.id"))));
+  return !rows.empty();
 }
 
 Result<std::vector<uint32_t>> list_writers(PostgresConnection& connection,

@@ -36,6 +36,12 @@ Result<Lsn> flush_log(PostgresConnection& connection);
 Result<std::vector<uint32_t>> list_ddl_transactions(PostgresConnection& connection,
                                                     const std::string& publication_name,
                                                     const std::set<uint32_t>& table_oids);
+/// True if a transaction that is not visible may have committed a change of the publication, or
+/// renamed one of `enum_value_oids`. The source decodes later commits accordingly, and those can be
+/// visible first. Requires a source that is not a standby.
+Result<bool> may_have_invisible_ddl(PostgresConnection& connection,
+                                    const std::string& publication_name,
+                                    const std::set<uint32_t>& enum_value_oids);
 /// Returns the IDs of the running transactions that may have changed one of the tables. One that
 /// waits for a lock has not committed, and counts only with `includes_waiters`.
 Result<std::vector<uint32_t>> list_writers(PostgresConnection& connection,
