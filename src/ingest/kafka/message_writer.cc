@@ -10,6 +10,7 @@
 #include "ingest/kafka/late_copies.h"
 #include "ingest/kafka/table_history.h"
 #include "interchange/backup/backup_manifest.h"
+#include "interchange/sql_quoting.h"
 #include "protocol/catalog_read_methods.h"
 
 namespace nyala {
@@ -119,15 +120,18 @@ Result<std::optional<Error>> MessageWriter::find_foreign_position(const KafkaPos
     const bool is_restored =
         !is_same_cluster || !std::ranges::contains(history->list_ids(current.position_table_id),
                                                    stored.position_table_id);
-    if (is_restored && history->has_same_origin(current.table_id, current.position_table_id))
+    if (is_restored && history->has_same_backup(current.table_id, current.position_table_id))
       continue;
     return Error{
         ErrorCode::kInvalidArgument,
         fmt::format(
-            "table {:?} was restored or created again, so it may lack messages before "
-            "the position of {}. To replay the topic, delete the rows of stream {:?} in {}. "
-            "To continue at their source_offset, set their source_state to ''",
-            target_.table->name, partition, options_.group, kPositionTableName)};
+            "table {0:?} or its positions were restored or created again, so it may lack messages "
+            "before the position of {1}. To replay the topic, delete the rows of stream {2:?} in "
+            "{3}. If the table has the messages before each source_offset, as after a restore of "
+            "both from one dump, run: UPDATE {3} SET source_state = jsonb_set(source_state::jsonb, "
+            "'{{target,table_id}}', '0') WHERE stream = {4} AND source_state LIKE '{{%';",
+            target_.table->name, partition, options_.group, kPositionTableName,
+            quote_literal(options_.group))};
   }
   return std::nullopt;
 }

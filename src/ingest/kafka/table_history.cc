@@ -58,7 +58,6 @@ void TableHistory::add_change(const pb::DdlEntry::AppliedChange& applied, size_t
     table = records_.emplace_back(std::make_unique<TableRecord>(entry_index)).get();
     table->ids = {id};
   }
-  if (!change.has_create_table()) name_release_indexes_[change.table_name()] = entry_index;
   if (change.has_drop_table()) {
     if (table->ids.back() == id) table->removal_index = entry_index;
     return;
@@ -74,7 +73,6 @@ void TableHistory::add_change(const pb::DdlEntry::AppliedChange& applied, size_t
     // A restored log has the rewrites that preceded the backup.
     if (!table->backup_id.empty()) holder->backup_id = table->backup_id;
     holder->ids.push_back(id);
-    holder->first_rewrite_index = std::min(holder->first_rewrite_index, entry_index);
     table = holder;
   }
   // A restore's entry drops its staging table, and creates it again under its final name.
@@ -82,7 +80,6 @@ void TableHistory::add_change(const pb::DdlEntry::AppliedChange& applied, size_t
   table->names.insert(name);
   const TableRecord* const previous = std::exchange(holder, table);
   if (previous == table) return;
-  table->name_release_index = std::max(table->name_release_index, name_release_indexes_[name]);
   table->is_recreated = previous != nullptr && change.has_create_table();
   if (previous != nullptr && change.has_rename_table() &&
       previous->removal_index >= table->creation_index) {
@@ -112,24 +109,10 @@ bool TableHistory::is_successor(uint64_t table_id, uint64_t previous_id) const {
   return table != nullptr && previous != nullptr && is_successor(*table, *previous);
 }
 
-bool TableHistory::can_stem_from_same_dump(const TableRecord& table, const TableRecord& other) {
-  // A dump drops its tables, creates them, loads their rows, and then adds their primary keys,
-  // which rewrites them.
-  std::set<const TableRecord*> visited_records;
-  for (const TableRecord* record = &table;
-       record != nullptr && record->backup_id.empty() && visited_records.insert(record).second;
-       record = record->predecessor) {
-    if (record->name_release_index <= other.creation_index)
-      return record->creation_index <= other.first_rewrite_index;
-  }
-  return false;
-}
-
-bool TableHistory::has_same_origin(uint64_t table_id, uint64_t other_id) const {
+bool TableHistory::has_same_backup(uint64_t table_id, uint64_t other_id) const {
   const TableRecord* const table = find_table(table_id);
   const TableRecord* const other = find_table(other_id);
-  if (table == nullptr || other == nullptr) return true;
-  if (other->backup_id.empty()) return can_stem_from_same_dump(*table, *other);
+  if (table == nullptr || other == nullptr || other->backup_id.empty()) return false;
   return std::ranges::any_of(tables_ | std::views::values, [&](const TableRecord* restored) {
     return restored->backup_id == other->backup_id &&
            std::ranges::find_first_of(restored->names, table->names) != restored->names.end() &&

@@ -17,9 +17,9 @@ class TableHistory {
   /// True for a rewrite of `previous_id`, and for a table that has existed beside it under another
   /// name. One that was restored or created under a used name may have older rows, or none.
   bool is_successor(uint64_t table_id, uint64_t previous_id) const;
-  /// Requires that `other_id` was restored or loaded from a dump. False if `table_id` neither can
-  /// stem from the same backup or dump, nor succeeds a table that can.
-  bool has_same_origin(uint64_t table_id, uint64_t other_id) const;
+  /// True if `other_id` was restored from a backup, and `table_id` stems from the same one or
+  /// succeeds a table that does. Nothing shows which dump the rows of a table have come from.
+  bool has_same_backup(uint64_t table_id, uint64_t other_id) const;
   /// Returns `table_id`, and the other IDs that rewrites have given the table.
   std::vector<uint64_t> list_ids(uint64_t table_id) const;
   /// Returns the present and former names of the table.
@@ -28,12 +28,9 @@ class TableHistory {
  private:
   /// A table keeps its record through its rewrites.
   struct TableRecord {
-    /// These four are indexes of log entries.
+    /// These two are indexes of log entries.
     size_t creation_index = 0;
-    size_t first_rewrite_index = SIZE_MAX;
     size_t removal_index = SIZE_MAX;
-    /// The last entry in which another table gave up a name that this one has taken, or 0.
-    size_t name_release_index = 0;
     /// The previous holder of the name that it was renamed to, if both have existed at once.
     const TableRecord* predecessor = nullptr;
     /// Identifies the backup that it was restored from, or is empty.
@@ -45,7 +42,6 @@ class TableHistory {
   };
 
   static bool is_successor(const TableRecord& table, const TableRecord& previous);
-  static bool can_stem_from_same_dump(const TableRecord& table, const TableRecord& other);
   void add_change(const pb::DdlEntry::AppliedChange& applied, size_t entry_index);
   /// Returns null if the log lacks the table.
   const TableRecord* find_table(uint64_t table_id) const;
@@ -54,8 +50,6 @@ class TableHistory {
   std::map<uint64_t, TableRecord*> tables_;
   /// The last table that had each name.
   std::map<std::string, TableRecord*> holders_;
-  /// By name, the index of the last entry in which a table gave it up.
-  std::map<std::string, size_t> name_release_indexes_;
 };
 
 }  // namespace nyala

@@ -181,18 +181,26 @@ def create_dumped_stream(create_cluster, create_stream, directory, definition):
     return stream
 
 
+def confirm_positions(stream):
+    """Runs the statement with which a process stops."""
+    error = stream.start_ingest().wait_for_failure()
+    stream.connection.execute(error[error.index("UPDATE ") :].splitlines()[0])
+
+
 def restore_dump(stream, path, *flags):
     run_program("pg_restore", "-d", stream.cluster.get_dsn(), *flags, path)
 
 
 @pytest.mark.parametrize("definition", ["(id int)", "(id int PRIMARY KEY)"])
 @pytest.mark.parametrize("flag", ["--jobs=1", "--jobs=3", "--single-transaction"])
-def test_dumped_positions_continue_in_the_table_of_their_dump(
+def test_dumped_positions_continue_once_they_are_confirmed(
     create_cluster, create_stream, tmp_path, definition, flag
 ):
     stream = create_dumped_stream(create_cluster, create_stream, tmp_path, definition)
     restore_dump(stream, tmp_path / "later", flag)
-    stream.ingest_messages([{"id": 2}])
+    stream.send_messages([{"id": 2}])
+    confirm_positions(stream)
+    stream.ingest_messages([])
     assert stream.list_rows() == [(0,), (1,), (2,)]
     restore_dump(stream, tmp_path / "earlier", "--clean", flag)
     for statement in [
@@ -201,8 +209,28 @@ def test_dumped_positions_continue_in_the_table_of_their_dump(
         "DROP TABLE $table; ALTER TABLE $table_copy RENAME TO $table",
     ]:
         stream.run_sql(statement)
+    confirm_positions(stream)
     stream.ingest_messages([])
     assert stream.list_rows() == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("definition", ["(id int)", "(id int PRIMARY KEY)"])
+@pytest.mark.parametrize("flag", ["--data-only", "--clean"])
+def test_dumped_positions_reject_an_earlier_table(
+    create_cluster, create_stream, tmp_path, definition, flag
+):
+    stream = create_dumped_stream(create_cluster, create_stream, tmp_path, definition)
+    restore_dump(stream, tmp_path / "earlier")
+    stream.run_sql("DELETE FROM nyala_ingest_positions")
+    list_path = tmp_path / "list"
+    entries = run_program("pg_restore", "--list", tmp_path / "later").splitlines(keepends=True)
+    list_path.write_text("".join(entry for entry in entries if "nyala_ingest_positions" in entry))
+    restore_dump(stream, tmp_path / "later", flag, "--use-list", list_path)
+    stream.send_messages([{"id": 2}])
+    process = stream.start_ingest()
+    wait_until(lambda: process.process.poll() or (2,) in stream.list_rows())
+    assert stream.list_rows() == [(0,)]
+    assert "restored or created again" in process.wait_for_failure()
 
 
 @pytest.mark.parametrize("replacement", ["earlier_dump", "new_table", "renamed_table", "omitted"])
