@@ -30,7 +30,7 @@ class BulkWriter {
   /// validate_write_batch and reject_affected_writes.
   virtual Result<EncodedRows> encode_rows(std::span<const WriteBatch> batches) = 0;
   /// Queues `rows`, and waits while the buffers are full. Returns the first failure of any earlier
-  /// write. A row that is neither applied nor skipped is a failure.
+  /// write. A row that is not applied, skipped or absent is a failure.
   virtual Result<void> write_rows(EncodedRows rows) = 0;
   /// Waits until every row is acknowledged, and returns the greatest commit timestamp. Requires
   /// that no write_rows call runs or follows.

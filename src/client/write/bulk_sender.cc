@@ -169,7 +169,8 @@ void BulkSender::record_result(const WriteResult& result) {
   if (failure_) return;
   failure_ = result.error;
   const auto refused = std::ranges::find_if(result.outcomes, [](RowOutcome outcome) {
-    return !is_applied(outcome) && outcome != RowOutcome::kSkipped;
+    return !is_applied(outcome) && outcome != RowOutcome::kSkipped &&
+           outcome != RowOutcome::kNotFound;
   });
   if (refused == result.outcomes.end()) {
     acknowledged_row_count_ += result.outcomes.size();

@@ -13,6 +13,7 @@
 
 #include "common/data/hidden_key.h"
 #include "interchange/arrow/write_splitting.h"
+#include "interchange/import/change_labels.h"
 #include "interchange/text/number_text.h"
 #include "interchange/text/text_conversion.h"
 
@@ -137,7 +138,9 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
   converter.sql_rules_ = table.sql_rules;
   converter.options_ = options;
   converter.file_format_ = file.format;
-  ASSIGN_OR_RETURN(const arrow::FieldVector fields, converter.match_fields(*file.fields));
+  if (!options.is_restore)
+    converter.label_field_index_ = find_label_field(file, converter.visible_schema_);
+  ASSIGN_OR_RETURN(const arrow::FieldVector fields, converter.match_fields(file));
   for (const ColumnSchema& column : converter.visible_schema_.columns) {
     if (!options.has_tombstones && !column.is_nullable && is_null(column.default_value) &&
         !std::ranges::contains(fields, column.name, &arrow::Field::name)) {
@@ -157,9 +160,11 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
   return converter;
 }
 
-Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fields) {
+Result<arrow::FieldVector> FileConverter::match_fields(const InputFile& file) {
+  const arrow::Schema& fields = *file.fields;
   arrow::FieldVector matched_fields;
   for (int index = 0; index < fields.num_fields(); ++index) {
+    if (index == label_field_index_) continue;
     const std::string& name = fields.field(index)->name();
     if (const ColumnSchema* column = match_column(visible_schema_, name)) {
       if (std::ranges::contains(matched_fields, column->name, &arrow::Field::name)) {
@@ -179,7 +184,8 @@ Result<arrow::FieldVector> FileConverter::match_fields(const arrow::Schema& fiel
                         name, std::views::transform(visible_schema_.columns, &ColumnSchema::name));
     }
   }
-  if (matched_fields.empty() && fields.num_fields() > 0) {
+  if (std::ssize(matched_fields) <= file.partition_field_count &&
+      fields.num_fields() > file.partition_field_count) {
     return make_error(ErrorCode::kInvalidArgument, "the file has none of the columns {}",
                       std::views::transform(visible_schema_.columns, &ColumnSchema::name));
   }
@@ -295,11 +301,15 @@ Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& b
   }
   RETURN_IF_ERROR(check_ranges(batch, write));
   std::vector<WriteBatch> writes;
-  if (presence.empty()) {
+  std::vector<bool> is_deletion;
+  if (label_field_index_) {
+    ASSIGN_OR_RETURN(is_deletion, read_deletion_flags(batch, *label_field_index_, schema_));
+  } else if (presence.empty()) {
     writes.push_back(std::move(write));
     return writes;
   }
-  writes = split_by_presence(write, key_column_count, presence);
+  writes = label_field_index_ ? split_deletions(schema_, std::move(write), presence, is_deletion)
+                              : split_by_presence(write, key_column_count, presence);
   for (const WriteBatch& part : writes) RETURN_IF_ERROR(check_sql_rules(part.spec));
   return writes;
 }

@@ -1,4 +1,4 @@
-// Turns the batches of one input file into upserts for one table.
+// Turns the batches of one input file into writes for one table.
 #pragma once
 
 #include <array>
@@ -64,7 +64,7 @@ class FileConverter {
   Result<ColumnBatch> convert_keys(const InputBatch& batch) const;
 
  private:
-  Result<arrow::FieldVector> match_fields(const arrow::Schema& fields);
+  Result<arrow::FieldVector> match_fields(const InputFile& file);
   Result<void> detect_formats(const InputFile& file);
   std::expected<Column, ConversionError> convert_column(const InputBatch& batch,
                                                         const ColumnSchema& column) const;
@@ -91,6 +91,8 @@ class FileConverter {
   std::map<ColumnId, Source> sources_;
   /// The fields without a name, which must be empty.
   std::vector<int> unnamed_field_indexes_;
+  /// See change_labels.h.
+  std::optional<int> label_field_index_;
   /// Assigns every column that has a field.
   WriteSpec spec_;
   std::array<int64_t, 2> first_hidden_key_ = generate_hidden_key();

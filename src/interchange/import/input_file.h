@@ -64,6 +64,8 @@ struct InputFile {
   FileFormat format = FileFormat::kCsv;
   /// Every field of a CSV or JSON file is text.
   std::shared_ptr<arrow::Schema> fields;
+  /// This many fields at the end are text from the path: see path_partitions.h.
+  int partition_field_count = 0;
   /// The fields in which a JSON file has a string.
   std::set<int> string_field_indexes;
   /// Of a Parquet or JSON file.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "interchange/arrow/arrow_text.h"
+#include "interchange/import/change_labels.h"
 #include "interchange/import/type_evidence.h"
 
 namespace nyala {
@@ -45,8 +46,14 @@ bool has_nanosecond_unit(const arrow::DataType& type) {
   return timestamp != nullptr && timestamp->unit() == arrow::TimeUnit::NANO;
 }
 
+bool is_partition_field(const InputFile& file, int64_t field_index) {
+  return field_index >= file.fields->num_fields() - file.partition_field_count;
+}
+
 TextConventions get_conventions(const InputFile& file, int field_index,
                                 const ConversionOptions& options) {
+  if (is_partition_field(file, field_index))
+    return {.has_time_zone = options.time_zone.has_value()};
   if (file.format == FileFormat::kCsv) {
     return {.number_style = options.number_style,
             .allows_decimal_comma = file.delimiter == ';',
@@ -129,15 +136,16 @@ class SchemaInference {
 
   Result<void> add_columns(const InputFile& file) {
     const bool is_parquet = file.format == FileFormat::kParquet;
-    for (const auto& field : file.fields->fields()) {
+    const std::optional<int> label_index = find_label_field(file);
+    for (const auto& [index, field] : std::views::enumerate(file.fields->fields())) {
       const std::string name = normalize_name(field->name());
-      if (name.empty()) continue;
+      if (name.empty() || index == label_index) continue;
       RETURN_IF_ERROR(check_extension_type(*field));
       if (!validate_value({TypeKind::kText}, name)) {
         return make_error(ErrorCode::kInvalidArgument,
                           "{}: column name {:?} is not UTF-8; pass --encoding", file.path, name);
       }
-      const auto type = is_parquet ? field->type() : nullptr;
+      const auto type = is_parquet && !is_partition_field(file, index) ? field->type() : nullptr;
       InferredColumn* column = find_column(name);
       if (column == nullptr)
         column = &columns_.emplace_back(is_parquet ? field->name() : name, type);

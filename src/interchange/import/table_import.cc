@@ -15,6 +15,7 @@
 #include "common/version_gate.h"
 #include "interchange/import/duplicate_keys.h"
 #include "interchange/import/import_record.h"
+#include "interchange/import/path_partitions.h"
 #include "interchange/import/schema_inference.h"
 #include "interchange/table_names.h"
 #include "protocol/catalog_read_methods.h"
@@ -50,6 +51,11 @@ struct ValidatedBlock {
   uint64_t null_row_count = 0;
 };
 
+/// A JSON Lines file without rows has no fields to match.
+bool has_contents(const InputFile& file) {
+  return file.fields->num_fields() > 0 || file.row_count > 0;
+}
+
 Result<InputFile> open_input_file(const std::string& path, const ImportOptions& options,
                                   const CsvTarget& target, const ProgressObserver& observer) {
   std::error_code error;
@@ -62,6 +68,27 @@ Result<InputFile> open_input_file(const std::string& path, const ImportOptions& 
     return open_csv_file({path, options.encoding}, options.csv, target, observer);
   return format == FileFormat::kParquet ? open_parquet_file(path)
                                         : open_json_lines_file({path, options.encoding}, observer);
+}
+
+/// `table` is null if it will be created. Otherwise only its columns are taken from the path.
+Result<InputFile> open_partitioned_file(const std::string& path, const ImportOptions& options,
+                                        const TableHandle& table, CsvTarget target,
+                                        const ProgressObserver& observer) {
+  std::vector<PathPartition> partitions = list_path_partitions(path);
+  std::erase_if(partitions, [&](const PathPartition& partition) {
+    return options.ignores_path_partitions ||
+           (table && match_column(remove_hidden_key(table->schema), partition.name) == nullptr);
+  });
+  std::erase_if(target.key_names, [&](const std::string& name) {
+    return std::ranges::any_of(partitions, [&](const PathPartition& partition) {
+      return normalize_name(partition.name) == normalize_name(name);
+    });
+  });
+  ASSIGN_OR_RETURN(InputFile file, open_with_change_check(path, [&] {
+                     return open_input_file(path, options, target, observer);
+                   }));
+  if (has_contents(file)) add_partition_fields(file, std::move(partitions));
+  return file;
 }
 
 bool fits_transaction(InputSize size) {
@@ -160,14 +187,11 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
 
   InputSize declared_size;
   for (const std::string& path : options.paths) {
-    Result<InputFile> file = open_with_change_check(
-        path, [&] { return open_input_file(path, options, csv_target, observer); });
+    Result<InputFile> file = open_partitioned_file(path, options, plan.table, csv_target, observer);
     if (!file) return add_context(file.error(), path);
     declared_size.row_count += file->row_count;
     RETURN_IF_ERROR(check_atomic_size(options, declared_size));
-    // A JSON Lines file without rows has no fields to match.
-    if (file->fields->num_fields() > 0 || file->row_count > 0)
-      plan.files.push_back(*std::move(file));
+    if (has_contents(*file)) plan.files.push_back(*std::move(file));
   }
   ASSIGN_OR_RETURN(plan.schema,
                    plan.table ? plan.table->schema

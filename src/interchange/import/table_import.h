@@ -23,6 +23,8 @@ struct ImportOptions {
   /// If absent, it is kError with creates_table. Without, the last row is kept and a notice reports
   /// it.
   std::optional<DuplicateKeyAction> duplicate_key_action;
+  /// See path_partitions.h.
+  bool ignores_path_partitions = false;
   /// See TextSource.
   std::string encoding;
   /// Writes all rows in one transaction. If absent, that is done for a table without a primary key,
