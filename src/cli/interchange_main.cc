@@ -167,6 +167,8 @@ void add_import_command(CLI::App& app) {
   command.add_flag_function(
       "--atomic,!--no-atomic", [options](int64_t count) { options->is_atomic = count > 0; },
       "Commit all rows at once, or none (default for a table without a primary key)");
+  command.add_flag("--append", options->is_appending,
+                   "Without a primary key, do not replace the rows of an unfinished import");
   command.add_flag("--ignore-path-partitions", options->ignores_path_partitions,
                    "Take no column from directories that are named COLUMN=VALUE");
   command.add_flag("--ignore-unknown-columns", options->conversion.ignores_unknown_columns,

@@ -7,6 +7,7 @@
 
 #include "io/backoff.h"
 #include "master/catalog/consumer_service.h"
+#include "master/catalog/import_service.h"
 #include "master/catalog/producer_service.h"
 #include "master/catalog/table_service.h"
 #include "master/console/console.h"
@@ -105,6 +106,7 @@ class MasterServer final : public Server {
           expansion_service(gate, replica, coordinator),
           master_group(core, gate, replica),
           consumer_service(gate, replica),
+          import_service(gate, replica),
           producer_service(gate, replica, coordinator),
           ddl_queue(core.get_environment().get_loop(), gate, replica),
           table_service(core.get_environment(), gate, replica, coordinator),
@@ -115,6 +117,7 @@ class MasterServer final : public Server {
     ExpansionService expansion_service;
     MasterGroup master_group;
     ConsumerService consumer_service;
+    ImportService import_service;
     ProducerService producer_service;
     DdlQueue ddl_queue;
     TableService table_service;

@@ -3,32 +3,17 @@
 #pragma once
 
 #include <array>
-#include <filesystem>
-#include <functional>
-#include <memory>
-#include <span>
+#include <utility>
 
 #include "client/table.h"
-#include "interchange/import/input_file.h"
 
 namespace nyala {
 
-/// What identifies a table across its rewrites.
-struct TableLineage {
-  /// The table's ID before the rewrites that the masters have recorded.
-  TableId original_id;
-  std::function<bool(TableId)> has_table;
-};
-
-/// A local file that exists from before the first write of an import until its success.
+/// Exists from before the first write of an import until its success. One process owns it at a
+/// time, so a concurrent import gets a record of its own.
 class ImportRecord {
  public:
-  /// Opens the record of an unfinished import of the same unchanged `files` into `table`, or
-  /// creates one. Locks it until destruction, so a concurrent import gets a record of its own.
-  static Result<std::unique_ptr<ImportRecord>> open_record(const Table& table,
-                                                           const TableLineage& history,
-                                                           std::span<const InputFile> files);
-  ~ImportRecord();
+  virtual ~ImportRecord() = default;
 
   bool is_repetition() const { return is_repetition_; }
   /// True if another process has a record of the same import, and may have stored rows.
@@ -37,19 +22,28 @@ class ImportRecord {
   bool has_unrecognizable_rows(const Table& table) const {
     return contents_.written_table_id != 0 && contents_.written_table_id != table.id.value;
   }
-  /// Must precede the commit, or the first write that is not atomic.
-  Result<void> record_write(const Table& table);
-  /// Reverts record_write after a commit that has certainly failed.
-  Result<void> revert_write();
-  const std::filesystem::path& get_path() const { return path_; }
-  /// The argument of FileConverter::set_first_hidden_key for files[file_index].
+  /// The argument of FileConverter::set_first_hidden_key for the file with that index.
   std::array<int64_t, 2> get_first_key(size_t file_index) const {
     return {contents_.first_key[0], contents_.first_key[1] ^ static_cast<int64_t>(file_index)};
   }
-  /// Makes the next import of the files add their rows again.
-  Result<void> remove_record();
 
- private:
+  /// Must precede the commit, or the first write that is not atomic.
+  Result<void> record_write(const Table& table) {
+    previous_table_id_ = std::exchange(contents_.written_table_id, table.id.value);
+    return store_contents();
+  }
+  /// Reverts record_write after a commit that has certainly failed.
+  Result<void> revert_write() {
+    contents_.written_table_id = previous_table_id_;
+    return store_contents();
+  }
+  /// Makes the next import of the files add their rows again.
+  virtual Result<void> remove_record() = 0;
+  /// True if another process has taken the record over. This run must then not report success.
+  virtual bool is_taken_over() { return false; }
+
+ protected:
+  /// It is also the layout of a local record.
   struct Contents {
     std::array<int64_t, 2> first_key{};
     /// The table in which a run may have stored rows, or 0.
@@ -58,23 +52,14 @@ class ImportRecord {
     uint64_t name_hash = 0;
   };
 
-  /// Returns a locked record with `name_hash` whose table `table` may have replaced, or nullptr.
-  static std::unique_ptr<ImportRecord> find_record_by_name(const std::filesystem::path& directory,
-                                                           uint64_t name_hash, const Table& table,
-                                                           const TableLineage& history);
+  virtual Result<void> store_contents() = 0;
 
-  /// Returns false if a running import has the record at `path_`, which it creates unless it is
-  /// open.
-  Result<bool> lock_record();
-  Result<void> load_or_store_key();
-  Result<void> store_contents();
-
-  std::filesystem::path path_;
-  int descriptor_ = -1;
   Contents contents_;
-  uint64_t previous_table_id_ = 0;
   bool is_repetition_ = false;
   bool has_running_writer_ = false;
+
+ private:
+  uint64_t previous_table_id_ = 0;
 };
 
 }  // namespace nyala

@@ -13,12 +13,14 @@
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
 #include "common/version_gate.h"
+#include "interchange/import/cluster_import_record.h"
 #include "interchange/import/duplicate_keys.h"
-#include "interchange/import/import_record.h"
+#include "interchange/import/local_import_record.h"
 #include "interchange/import/path_partitions.h"
 #include "interchange/import/schema_inference.h"
 #include "interchange/table_names.h"
 #include "protocol/catalog_read_methods.h"
+#include "protocol/import_record_methods.h"
 
 namespace nyala {
 namespace {
@@ -274,45 +276,60 @@ Result<TableLineage> fetch_table_lineage(BlockingClient& client, const Table& ta
                       }};
 }
 
+/// Returns nullptr if no record can be stored.
+Result<std::unique_ptr<ImportRecord>> open_record(BlockingClient& client, const ImportPlan& plan,
+                                                  const ProgressObserver& observer) {
+  ASSIGN_OR_RETURN(const TableLineage history, fetch_table_lineage(client, *plan.table));
+  const bool has_cluster_records =
+      client.get_async_client().get_master_client().get_version_gate().is_feature_enabled(
+          kImportRecordsFeature);
+  auto record = LocalImportRecord::open_record(*plan.table, history, plan.files,
+                                               /*may_create=*/!has_cluster_records);
+  if (record && *record) return record;
+  if (has_cluster_records)
+    return open_cluster_record(client, history.original_id, plan.files, observer);
+  observer.report_notice(fmt::format("a repetition of this import will not be recognized: {}",
+                                     record.error().message));
+  return nullptr;
+}
+
 /// Gives the converters the hidden keys of an unfinished import of the same files. Returns nullptr
 /// if the table has a primary key, or if no record can be stored.
 Result<std::unique_ptr<ImportRecord>> record_import(BlockingClient& client, ImportPlan& plan,
-                                                    bool is_atomic,
+                                                    bool is_atomic, bool is_appending,
                                                     const ProgressObserver& observer) {
   if (!has_hidden_key(plan.schema)) return nullptr;
-  ASSIGN_OR_RETURN(const TableLineage history, fetch_table_lineage(client, *plan.table));
-  auto record = ImportRecord::open_record(*plan.table, history, plan.files);
-  if (!record) {
-    observer.report_notice(fmt::format("a repetition of this import will not be recognized: {}",
-                                       record.error().message));
-    return nullptr;
+  ASSIGN_OR_RETURN(std::unique_ptr<ImportRecord> record, open_record(client, plan, observer));
+  while (is_appending && record && record->is_repetition()) {
+    RETURN_IF_ERROR(record->remove_record());
+    ASSIGN_OR_RETURN(record, open_record(client, plan, observer));
   }
+  if (record == nullptr) return nullptr;
   // This run would fence that one, whose rows have other hidden keys and would remain.
-  if (!is_atomic && (*record)->has_running_writer()) {
-    if (!(*record)->is_repetition()) RETURN_IF_ERROR((*record)->remove_record());
+  if (!is_atomic && record->has_running_writer()) {
+    if (!record->is_repetition()) RETURN_IF_ERROR(record->remove_record());
     return make_error(
         ErrorCode::kConflict,
         "another import of these files into table \"{}\" is running or suspended. Let it "
-        "finish, or end it and repeat the command\nNothing was imported.",
+        "finish, or end it and repeat the command",
         plan.table_name);
   }
-  if ((*record)->has_unrecognizable_rows(*plan.table)) {
+  if (record->has_unrecognizable_rows(*plan.table)) {
     ASSIGN_OR_RETURN(const ScanResult rows, client.collect_rows(plan.table, {.limit = 1}));
     if (std::ranges::any_of(rows.batches, [](const auto& batch) { return batch.row_count > 0; })) {
       return make_error(
           ErrorCode::kConflict,
           "table \"{}\" was rewritten after an unfinished import of these files, whose "
-          "rows would be added again. Delete any such rows, and then the file {}\n"
-          "Nothing was imported.",
-          plan.table_name, (*record)->get_path().string());
+          "rows would be added again. Delete any such rows, and pass --append",
+          plan.table_name);
     }
   }
-  if (!is_atomic) RETURN_IF_ERROR((*record)->record_write(*plan.table));
-  if ((*record)->is_repetition())
+  if (!is_atomic) RETURN_IF_ERROR(record->record_write(*plan.table));
+  if (record->is_repetition())
     observer.report_notice("this repeats an unfinished import, whose rows are not added again");
   for (size_t index = 0; index < plan.converters.size(); ++index)
-    plan.converters[index].set_first_hidden_key((*record)->get_first_key(index));
-  return *std::move(record);
+    plan.converters[index].set_first_hidden_key(record->get_first_key(index));
+  return record;
 }
 
 /// The session fences the delayed writes of this machine's earlier loads of `source_path`.
@@ -392,19 +409,28 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
   // A transaction counts the encoded rows, which can be larger than their columns.
   const bool is_atomic = options.is_atomic.value_or(
       is_keyless && fits_transaction({plan->size.row_count, 2 * plan->size.size_bytes}));
-  ASSIGN_OR_RETURN(const std::unique_ptr<ImportRecord> record,
-                   record_import(client, *plan, is_atomic, observer));
+  const auto recorded = record_import(client, *plan, is_atomic, options.is_appending, observer);
+  if (!recorded)
+    return make_error(recorded.error().code, "{}\nNothing was imported.", recorded.error().message);
+  ImportRecord* const record = recorded->get();
   std::string_view retry_advice = "Repeating the command is safe.";
   if (is_keyless) {
     retry_advice =
-        record ? "Repeating the command with the unchanged files on this machine is safe, unless "
-                 "the table was rewritten."
+        record ? "Repeating the command with the unchanged files is safe, unless the table was "
+                 "rewritten. Before cluster version 7, it must run on this machine."
                : "The table has no primary key, so repeating the command would duplicate them.";
   }
-  RETURN_IF_ERROR(load_files(client, *plan, is_atomic, record.get(), retry_advice, observer));
-  if (const Result<void> removed = record ? record->remove_record() : Result<void>(); !removed)
-    return add_context(removed.error(), "all rows were imported, but its record remains");
-  return summary;
+  Result<void> result = load_files(client, *plan, is_atomic, record, retry_advice, observer);
+  if (result && record != nullptr) {
+    result = record->remove_record();
+    if (!result)
+      result = add_context(result.error(), "all rows were imported, but its record may remain");
+  }
+  if (result) return summary;
+  if (record == nullptr || !record->is_taken_over()) return std::unexpected(result.error());
+  return make_error(ErrorCode::kConflict,
+                    "another import of these files has continued this one, which had stalled. They "
+                    "store the rows once, so repeat this command only for a second copy");
 }
 
 }  // namespace nyala

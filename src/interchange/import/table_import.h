@@ -30,6 +30,8 @@ struct ImportOptions {
   /// Writes all rows in one transaction. If absent, that is done for a table without a primary key,
   /// if one transaction can hold the rows.
   std::optional<bool> is_atomic;
+  /// Discards the records of unfinished imports of the same files, instead of replacing their rows.
+  bool is_appending = false;
   CsvOptions csv;
   ConversionOptions conversion;
 };

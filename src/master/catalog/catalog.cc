@@ -9,6 +9,7 @@
 
 #include "common/limits.h"
 #include "master/catalog/definition_trimmer.h"
+#include "master/catalog/import_records.h"
 #include "master/catalog/removed_producers.h"
 #include "master/catalog/sql_object_checks.h"
 #include "master/catalog/table_change.h"
@@ -314,6 +315,7 @@ Catalog::Catalog(const pb::CatalogState& state)
       gateways_(state.gateways()),
       undrained_tablet_ids_(std::from_range, state.undrained_tablet_ids()) {
   sql_objects_ = state.sql_objects();
+  import_records_ = state.import_records();
   for (const pb::IdRange& range : state.skipped_ids())
     skipped_ids_.add_range(range.first(), range.end());
   raise_cluster_versions(state.cluster_versions());
@@ -382,6 +384,7 @@ pb::CatalogState Catalog::make_state() const {
   state.mutable_undrained_tablet_ids()->Add(undrained_tablet_ids_.begin(),
                                             undrained_tablet_ids_.end());
   *state.mutable_sql_objects() = sql_objects_;
+  if (!import_records_.records().empty()) *state.mutable_import_records() = import_records_;
   for (const auto& [table_id, table] : tables_) *state.add_tables() = table;
   for (const auto& [tablet_id, tablet] : tablets_) *state.add_tablets() = tablet;
   for (const auto& [server_id, server] : servers_) *state.add_servers() = server;
@@ -448,6 +451,8 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
       return update_consumer(*tables_.at(table_id).mutable_consumers(), entry.update_consumer(),
                              is_feature_enabled(kConsumerInvalidationFeature));
     }
+    case pb::CatalogEntry::kUpdateImportRecord:
+      return update_import_record(import_records_, entry.update_import_record());
     case pb::CatalogEntry::kMarkRedundantDdl:
       mark_redundant_entries(entry.mark_redundant_ddl(), ddl_log_);
       return {};

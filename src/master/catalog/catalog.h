@@ -107,6 +107,7 @@ class Catalog {
   /// See pb::CatalogEntry::UpdateCluster::undrained_tablet_ids.
   bool is_tablet_undrained(TabletId id) const { return undrained_tablet_ids_.contains(id.value); }
   const pb::GatewayRecords& get_gateways() const { return gateways_; }
+  const pb::ImportRecordList& get_import_records() const { return import_records_; }
   /// The entry at position P has index P - 1.
   const std::deque<pb::DdlEntry>& get_ddl_log() const { return ddl_log_; }
   const CheckpointStore& get_checkpoints() const { return checkpoints_; }
@@ -225,6 +226,7 @@ class Catalog {
   pb::SqlObjectNames sql_objects_;
   std::set<TransactionId> aborted_transactions_;
   pb::GatewayRecords gateways_;
+  pb::ImportRecordList import_records_;
   std::set<uint64_t> undrained_tablet_ids_;
 
   // Derived from the above.

@@ -12,6 +12,6 @@ and input above a transaction's limit. For those, a hidden key derives from the 
 Deriving the keys from the file's content needs no record, but cannot tell a repetition from a second, intended import. Testing for the last row does not
 either, since SQL may have deleted it.
 
-**Cost.** 20 million rows of 3 columns took 13.7 and 19.4 s instead of 7.0 and 7.2 s, in alternating runs at a load of 80. A non-atomic import that is repeated on another machine [still adds its rows again](../../open/import-repeated-elsewhere-duplicates-rows.md).
+**Cost.** 20 million rows of 3 columns took 13.7 and 19.4 s instead of 7.0 and 7.2 s, in alternating runs at a load of 80. A non-atomic import that is repeated on another machine [still adds its rows again](import-repeated-elsewhere-duplicates-rows.md).
 
 **Test.** `test_a_killed_import_can_be_repeated`.

@@ -1,4 +1,4 @@
-#include "interchange/import/import_record.h"
+#include "interchange/import/local_import_record.h"
 
 #include <fcntl.h>
 #include <sys/file.h>
@@ -7,7 +7,6 @@
 
 #include <cstdlib>
 #include <cstring>
-#include <utility>
 
 #include "common/bytes.h"
 #include "interchange/import/file_converter.h"
@@ -51,20 +50,21 @@ Result<void> sync_directory(const fs::path& path) {
 
 }  // namespace
 
-Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& table,
-                                                                const TableLineage& history,
-                                                                std::span<const InputFile> files) {
+Result<std::unique_ptr<ImportRecord>> LocalImportRecord::open_record(
+    const Table& table, const TableLineage& history, std::span<const InputFile> files,
+    bool may_create) {
   ASSIGN_OR_RETURN(const fs::path directory, find_record_directory());
   std::error_code error;
-  fs::create_directories(directory, error);
+  if (may_create) fs::create_directories(directory, error);
   if (error) return describe_failure(directory, error.value());
   const uint64_t hash = hash_import(table, history.original_id, files);
   const uint64_t name_hash = hash_import(table, fmt::format("{:?}", table.name), files) | 1;
   if (auto record = find_record_by_name(directory, name_hash, table, history)) return record;
   bool has_running_writer = false;
   for (size_t index = 0;; ++index) {
-    auto record = std::make_unique<ImportRecord>();
+    auto record = std::make_unique<LocalImportRecord>();
     record->path_ = directory / fmt::format("{:016x}.{}", hash, index);
+    if (!may_create && index == 0 && !fs::exists(record->path_, error)) return nullptr;
     ASSIGN_OR_RETURN(const bool is_locked, record->lock_record());
     if (!is_locked) {
       Contents contents;
@@ -79,14 +79,14 @@ Result<std::unique_ptr<ImportRecord>> ImportRecord::open_record(const Table& tab
   }
 }
 
-std::unique_ptr<ImportRecord> ImportRecord::find_record_by_name(const fs::path& directory,
-                                                                uint64_t name_hash,
-                                                                const Table& table,
-                                                                const TableLineage& history) {
+std::unique_ptr<ImportRecord> LocalImportRecord::find_record_by_name(const fs::path& directory,
+                                                                     uint64_t name_hash,
+                                                                     const Table& table,
+                                                                     const TableLineage& history) {
   std::error_code error;
   for (fs::directory_iterator entry(directory, error); !error && entry != fs::directory_iterator();
        entry.increment(error)) {
-    auto record = std::make_unique<ImportRecord>();
+    auto record = std::make_unique<LocalImportRecord>();
     record->path_ = entry->path();
     Contents& contents = record->contents_;
     const auto has_name_hash = [&] {
@@ -107,11 +107,11 @@ std::unique_ptr<ImportRecord> ImportRecord::find_record_by_name(const fs::path& 
   return nullptr;
 }
 
-ImportRecord::~ImportRecord() {
+LocalImportRecord::~LocalImportRecord() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
-Result<bool> ImportRecord::lock_record() {
+Result<bool> LocalImportRecord::lock_record() {
   if (descriptor_ < 0)
     descriptor_ = open(path_.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor_ < 0) return describe_failure(path_);
@@ -124,7 +124,7 @@ Result<bool> ImportRecord::lock_record() {
   return status.st_nlink > 0;  // Its import may have succeeded since the file was opened.
 }
 
-Result<void> ImportRecord::load_or_store_key() {
+Result<void> LocalImportRecord::load_or_store_key() {
   const ssize_t read_bytes = pread(descriptor_, &contents_, sizeof contents_, 0);
   if (read_bytes < 0) return describe_failure(path_);
   is_repetition_ = read_bytes == sizeof contents_;
@@ -132,24 +132,14 @@ Result<void> ImportRecord::load_or_store_key() {
   return store_contents();
 }
 
-Result<void> ImportRecord::record_write(const Table& table) {
-  previous_table_id_ = std::exchange(contents_.written_table_id, table.id.value);
-  return store_contents();
-}
-
-Result<void> ImportRecord::revert_write() {
-  contents_.written_table_id = previous_table_id_;
-  return store_contents();
-}
-
-Result<void> ImportRecord::store_contents() {
+Result<void> LocalImportRecord::store_contents() {
   if (pwrite(descriptor_, &contents_, sizeof contents_, 0) != sizeof contents_ ||
       fsync(descriptor_) != 0)
     return describe_failure(path_);
   return sync_directory(path_.parent_path());
 }
 
-Result<void> ImportRecord::remove_record() {
+Result<void> LocalImportRecord::remove_record() {
   if (unlink(path_.c_str()) != 0) return describe_failure(path_);
   return sync_directory(path_.parent_path());
 }
