@@ -66,6 +66,45 @@ Value cast_constant(Type source, Value value, Type target) {
   return evaluate_constant(kCast, target, {make_constant(source, std::move(value))});
 }
 
+TEST(ScanExecutorTest, compares_scaled_columns_with_each_other_at_any_distance) {
+  constexpr int64_t kStep = 1000;
+  constexpr int64_t kValueCount = 60'000;
+  for (const int64_t left_base : {INT64_MIN / kStep * kStep, int64_t{-3000}}) {
+    for (const int64_t distance : {int64_t{0}, int64_t{1}, 7 * kStep, kValueCount / 2 * kStep,
+                                   INT64_MAX / kStep * kStep - 2 * kValueCount * kStep}) {
+      const Table table = make_table({kBigint, kBigint}, 40'000, [&](int64_t index) {
+        const int64_t left = left_base + index * 7919 % kValueCount * kStep;
+        const int64_t right =
+            left_base + distance + (index * 7919 - index % 3 * 7 + 14) % kValueCount * kStep;
+        return Row{index % 7 == 0 ? Value() : left, index % 11 == 0 ? Value() : right};
+      });
+      ScanPlan plan{.is_aggregation = true};
+      for (const ExpressionKind kind : {kEqual, kNotEqual, kLess, kGreaterOrEqual}) {
+        for (const size_t index : {0, 1}) {
+          const Expression test =
+              make_predicate(kind, {make_column(table, index), make_column(table, 1 - index)});
+          plan.aggregates.push_back({.filter = test});
+          plan.aggregates.push_back({.filter = make_predicate(kNot, {test})});
+        }
+      }
+      expect_reference_result(plan, table);
+    }
+  }
+}
+
+TEST(ScanExecutorTest, sums_many_groups_exactly_before_and_after_their_totals_exceed_64_bits) {
+  constexpr int64_t kGroupCount = 100;
+  for (const int64_t base : {INT64_MAX / 200, INT64_MIN / 200, INT64_MAX / 20'000}) {
+    const Table table = make_table({kBigint, kBigint}, 1000 * kGroupCount, [&](int64_t index) {
+      return Row{index % kGroupCount, base + index % 251};
+    });
+    expect_reference_result({.projections = {make_column(table, 0)},
+                             .aggregates = {{AggregateKind::kSum, make_column(table, 1)}},
+                             .is_aggregation = true},
+                            table);
+  }
+}
+
 TEST(ScanExecutorTest, compares_scaled_columns_with_constants_between_and_beyond_their_values) {
   constexpr int64_t kStep = 1000;
   for (const int64_t base : {INT64_MIN + kStep, int64_t{-3500}, INT64_MAX - 256 * kStep}) {

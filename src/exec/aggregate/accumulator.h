@@ -40,6 +40,14 @@ class Accumulator {
                                    size_t row_count) {
     std::unreachable();
   }
+  /// The same for each of `partitions`.
+  virtual Result<void> reduce_partitions(std::span<const RowPartition> partitions,
+                                         const Operand& values) {
+    for (const RowPartition& partition : partitions) {
+      RETURN_IF_ERROR(reduce_rows(partition.group, values, partition.rows, partition.row_count));
+    }
+    return {};
+  }
 
   /// False only if values within `statistics` cannot change `group`, which has a value.
   virtual bool can_change(uint32_t group, const BlockStatistics& statistics) const { return true; }

@@ -115,7 +115,6 @@ Result<void> AggregationState::resize_aggregates() {
 
 /// Compares the estimated cycles of the two methods. See journal/design/scan-grouping.md.
 size_t AggregationState::get_max_partition_count(size_t batch_size) const {
-  constexpr size_t kMaxPartitionCount = 64;
   constexpr size_t kScalarCyclesPerStep = 2;
   constexpr size_t kCyclesPerPass = 150;
   if (grouping_.get_key_count() == 0) return 1;
@@ -167,19 +166,20 @@ Result<void> AggregationState::reduce_partitions(AggregateState& aggregate,
                                                  const AggregateInput& input, ScratchArena& arena) {
   const Operand values =
       aggregate.accumulator->prepare_reduction(input.values, input.rows.get_batch_size(), arena);
-  RowPartition restricted;
-  for (const RowPartition& partition : grouping_.get_partitions()) {
-    if (input.is_restricted) {
-      restricted.rows = partition.rows;
+  std::span<const RowPartition> partitions = grouping_.get_partitions();
+  if (input.is_restricted) {
+    restricted_partitions_.clear();
+    for (const RowPartition& partition : partitions) {
+      RowPartition& restricted = restricted_partitions_.emplace_back(partition);
       restricted.rows.keep_rows(input.rows);
       restricted.row_count = restricted.rows.count_rows();
-      if (restricted.row_count == 0) continue;
+      if (restricted.row_count == 0) restricted_partitions_.pop_back();
     }
-    const RowPartition& added = input.is_restricted ? restricted : partition;
-    RETURN_IF_ERROR(
-        aggregate.accumulator->reduce_rows(partition.group, values, added.rows, added.row_count));
-    if (aggregate.is_nullable()) aggregate.value_flags[partition.group] = 1;
+    partitions = restricted_partitions_;
   }
+  RETURN_IF_ERROR(aggregate.accumulator->reduce_partitions(partitions, values));
+  if (!aggregate.is_nullable()) return {};
+  for (const RowPartition& partition : partitions) aggregate.value_flags[partition.group] = 1;
   return {};
 }
 

@@ -25,7 +25,7 @@ struct AggregateInput {
 
 /// Rows that are ignored rather than removed all update group 0, so each waits for the one before.
 constexpr bool is_worth_compacting(size_t row_count, size_t batch_size) {
-  return 8 * row_count < 7 * batch_size;
+  return 4 * row_count < 3 * batch_size;
 }
 
 /// Returns the index of a count of all rows, if `aggregate` counts the values of an expression. Its
@@ -126,6 +126,8 @@ class AggregationState final : public ResultState {
   /// Set if the plan allows pruning.
   std::optional<PruningRecord> pruning_record_;
   Grouping grouping_;
+  /// Those of the batch, with only the rows of one input.
+  std::vector<RowPartition> restricted_partitions_;
   std::vector<AggregateState> aggregates_;
   size_t first_new_group_ = 0;  ///< Of the current batch.
   /// The size of the accumulators to which the current batch has added rows. Each may grow to the

@@ -150,9 +150,7 @@ class DistinctAccumulator final : public Accumulator {
     scale_integers(codes, {matrix_.get_first_code()}, rows, bits);
     scale_integers(groups, {0, static_cast<uint32_t>(matrix_.get_row_words() * kWordBits), bits},
                    rows, bits);
-    uint64_t* words = matrix_.words.data();
-#pragma GCC unroll 4
-    for (size_t row = 0; row < batch_size; ++row) set_bit(words, bits[row]);
+    set_indexed_bits(bits, batch_size, matrix_.words.data());
   }
 
   /// Makes the matrix cover every group and the `required` words, or else leaves it unused.

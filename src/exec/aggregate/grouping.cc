@@ -81,8 +81,9 @@ void Grouping::assign_rows(std::span<Operand> keys, const RowSet& rows, size_t m
   partition_rows(keys, rows, max_partition_count, partitions_, arena);
   if (partitions_.empty()) {
     find_row_groups();
-  } else {
+  } else if (!partition_groups_.try_find_groups(keys, partitions_)) {
     find_partition_groups();
+    partition_groups_.add_groups(partitions_);
   }
 }
 
@@ -133,6 +134,7 @@ void Grouping::keep_groups(std::span<const uint32_t> groups) {
                            .codes = make_array_operand(codes[index].data())});
   }
   index_.emplace(keys_.size(), memory_limit_bytes_);
+  partition_groups_.clear_groups();
   ByteReader unused_reader("");
   add_keys(source_keys, groups.size(), unused_reader);
 }
@@ -192,6 +194,7 @@ void Grouping::take_keys(ByteWriter& writer) {
     write_integers(writer, std::span(column.has_nulls ? values : column.values).subspan(1));
   }
   index_.emplace(keys_.size(), memory_limit_bytes_);
+  partition_groups_.clear_groups();
 }
 
 std::vector<uint32_t> Grouping::merge_keys(ByteReader& reader,

@@ -78,6 +78,7 @@ class Grouping {
   size_t memory_limit_bytes_;
   std::vector<Key> keys_;
   std::optional<GroupIndex> index_;
+  PartitionGroupCache partition_groups_;
 
   /// The current batch.
   std::span<Operand> batch_keys_;

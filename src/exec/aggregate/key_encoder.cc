@@ -27,12 +27,21 @@ Operand KeyEncoder::encode_values(const Operand& values, const RowSet& rows, Scr
   if (!is_interning()) return make_comparable(values, true, rows.get_batch_size(), arena);
   const RowSet valid_rows = find_valid_rows(values, rows);
   const auto intern = [&](std::string_view string) { return pool_.intern_string(string); };
-  uint32_t* codes = map_dictionary_codes(values, intern, cache_, valid_rows, arena);
-  if (codes == nullptr) {
-    codes = arena.allocate_array<uint32_t>(rows.get_batch_size());
-    pool_.intern_rows(view_rows(values, valid_rows, arena), valid_rows, codes);
+  const uint32_t* table = cache_.find_table(values, intern, valid_rows.count_rows());
+  Operand encoded;
+  if (table != nullptr && cache_.is_consecutive()) {
+    // The tablets of a table share a dictionary, whose entries were interned in their order.
+    encoded = {.width = values.width, .base = values.base + table[0], .data = values.data};
+  } else {
+    auto* codes = arena.allocate_array<uint32_t>(rows.get_batch_size());
+    if (table != nullptr) {
+      look_up_indexes(values, {table, values.dictionary.entries.size()}, rows.get_batch_size(),
+                      codes);
+    } else {
+      pool_.intern_rows(view_rows(values, valid_rows, arena), valid_rows, codes);
+    }
+    encoded = make_array_operand(codes);
   }
-  Operand encoded = make_array_operand(codes);
   encoded.null_bitmap = values.null_bitmap;
   encoded.known_bounds = {1, static_cast<int64_t>(pool_.get_string_count())};
   return encoded;

@@ -3,6 +3,7 @@
 
 #include "common/data/type_categories.h"
 #include "exec/aggregate/accumulator.h"
+#include "exec/aggregate/row_partitioning.h"
 #include "exec/expression/operand_operations.h"
 #include "exec/result/partial_format.h"
 
@@ -109,9 +110,16 @@ class ExactSumAccumulator final : public Accumulator {
 
   Result<void> reduce_rows(uint32_t group, const Operand& values, const RowSet& rows,
                            size_t row_count) override {
-    const Int128 total = sums_[group] + sum_integers(values, rows, row_count);
-    sums_[group] = static_cast<int64_t>(total);
-    if (sums_[group] != total) add_wide(group, total - sums_[group]);
+    add_sum(group, sum_integers(values, rows, row_count));
+    return {};
+  }
+
+  Result<void> reduce_partitions(std::span<const RowPartition> partitions,
+                                 const Operand& values) override {
+    Int128 sums[kMaxPartitionCount];
+    sum_partitions(values, partitions, sums);
+    for (size_t index = 0; index < partitions.size(); ++index)
+      add_sum(partitions[index].group, sums[index]);
     return {};
   }
 
@@ -174,7 +182,30 @@ class ExactSumAccumulator final : public Accumulator {
     return sum;
   }
 
+  void add_sum(uint32_t group, Int128 sum) {
+    const Int128 total = sums_[group] + sum;
+    max_magnitude_ = std::max<UInt128>(max_magnitude_, total < 0 ? -total : total);
+    sums_[group] = static_cast<int64_t>(total);
+    if (sums_[group] != total) add_wide(group, total - sums_[group]);
+  }
+
+  /// Accounts for `row_count` addends within `bounds`. Returns true if no sum can overflow.
+  bool raise_max_magnitude(Bounds bounds, size_t row_count) {
+    if (max_magnitude_ > kMaxInt64) return false;
+    const Int128 magnitude = std::max({-Int128{bounds.min}, Int128{bounds.max}, Int128{0}});
+    max_magnitude_ += static_cast<UInt128>(magnitude) * row_count;
+    return max_magnitude_ <= kMaxInt64;
+  }
+
   void add_integers(std::span<const uint32_t> groups, const Operand& values) {
+    if (raise_max_magnitude(estimate_bounds(values), groups.size())) {
+      // Only the sum of group 0, which gets the arbitrary elements, can wrap.
+      auto* sums = reinterpret_cast<uint64_t*>(sums_.data());
+      return visit_packed(values, [groups, sums](auto get_value) {
+#pragma GCC unroll 8
+        for (size_t row = 0; row < groups.size(); ++row) sums[groups[row]] += get_value(row);
+      });
+    }
     visit_packed(values, [this, groups, sums = sums_.data()](auto get_value) {
 #pragma GCC unroll 4
       for (size_t row = 0; row < groups.size(); ++row) {
@@ -200,6 +231,8 @@ class ExactSumAccumulator final : public Accumulator {
 
   std::vector<int64_t> sums_;
   std::vector<WideSum> wide_sums_;
+  /// Unless it exceeds kMaxInt64, no element of sums_ but the first has a greater absolute value.
+  UInt128 max_magnitude_ = 0;
 };
 
 class FloatSumAccumulator final : public Accumulator {

@@ -13,6 +13,17 @@ using enum ExpressionKind;
 /// Below one selected row in this many, copying single rows is cheaper than a pass over the batch.
 constexpr size_t kSparseRatio = 16;
 
+bool is_integer_column(const Expression& expression) {
+  return expression.kind == kColumn && get_physical_type(expression.type) == PhysicalType::kInt64;
+}
+
+/// True for kScaled integers, unless their elements could wrap and so leave the order of the
+/// values.
+bool has_ordered_elements(const Vector& vector) {
+  return vector.encoding == VectorEncoding::kScaled && vector.multiplier != 0 &&
+         vector.base + vector.multiplier * Int128{get_max_element(vector.width)} <= kMaxInt64;
+}
+
 bool is_predicate(ExpressionKind kind) { return kind >= kEqual && kind <= kLike; }
 
 }  // namespace
@@ -349,17 +360,15 @@ Result<bool> BatchEvaluator::try_compare_scaled(const Node& comparison, const Ro
   const NodeIndex column = comparison.arguments[0];
   const Expression& left = *plan_.nodes[column].expression;
   const Expression& right = *plan_.nodes[comparison.arguments[1]].expression;
-  if (left.kind != kColumn || get_physical_type(left.type) != PhysicalType::kInt64 ||
-      right.kind != kConstant || !std::holds_alternative<int64_t>(right.values[0])) {
-    return false;
-  }
+  const bool has_constant =
+      right.kind == kConstant && std::holds_alternative<int64_t>(right.values[0]);
+  if (!is_integer_column(left) || (!has_constant && !is_integer_column(right))) return false;
   RETURN_IF_ERROR(read_vector(column));
   const Vector& vector = states_[column].block_vector;
-  if (vector.encoding != VectorEncoding::kScaled || vector.multiplier == 0) return false;
-  const Int128 max_element = get_max_element(vector.width);
-  // Elements that wrap are not in the order of their values.
-  if (vector.base + vector.multiplier * max_element > kMaxInt64) return false;
+  if (!has_ordered_elements(vector)) return false;
+  if (!has_constant) return try_compare_scaled_columns(comparison, rows, truth);
 
+  const Int128 max_element = get_max_element(vector.width);
   const Int128 offset = Int128{std::get<int64_t>(right.values[0])} - vector.base;
   const Int128 threshold = offset < 0 ? -1 : std::min(offset / vector.multiplier, max_element + 1);
   Comparison accepted = Comparison::make_from_kind(comparison.expression->kind);
@@ -374,6 +383,30 @@ Result<bool> BatchEvaluator::try_compare_scaled(const Node& comparison, const Ro
   } else if (!accepted.accepts_equal) {
     truth.true_rows.clear_rows();
   }
+  truth.false_rows.remove_rows(truth.true_rows);
+  return true;
+}
+
+Result<bool> BatchEvaluator::try_compare_scaled_columns(const Node& comparison, const RowSet& rows,
+                                                        Truth& truth) {
+  RETURN_IF_ERROR(read_vector(comparison.arguments[1]));
+  const Vector& left_vector = states_[comparison.arguments[0]].block_vector;
+  const Vector& right_vector = states_[comparison.arguments[1]].block_vector;
+  int64_t distance = 0;
+  if (!has_ordered_elements(right_vector) || right_vector.multiplier != left_vector.multiplier ||
+      __builtin_sub_overflow(right_vector.base, left_vector.base, &distance) ||
+      distance % left_vector.multiplier != 0 ||
+      !is_valid_base(distance / left_vector.multiplier, right_vector.width)) {
+    return false;
+  }
+  const Operand left = select_elements(comparison.arguments[0]);
+  Operand right = select_elements(comparison.arguments[1]);
+  right.base = distance / left_vector.multiplier;
+  truth.false_rows = find_valid_rows(left, rows);
+  truth.false_rows.remove_rows(right.null_bitmap);
+  truth.true_rows = truth.false_rows;
+  keep_satisfying_rows(Comparison::make_from_kind(comparison.expression->kind), left, right,
+                       truth.true_rows, arena_);
   truth.false_rows.remove_rows(truth.true_rows);
   return true;
 }

@@ -82,9 +82,12 @@ class BatchEvaluator {
   Result<void> evaluate_predicate(NodeIndex predicate, const RowSet& rows, Truth& truth);
   Result<void> evaluate_connective(const Node& node, const RowSet& rows, Truth& truth);
   Result<void> evaluate_test(NodeIndex predicate, const RowSet& rows, Truth& truth);
-  /// Compares an integer column with a constant without expanding it. Returns false for any other
-  /// comparison, and unless the column's vector is kScaled.
+  /// Compares an integer column with a constant or another one without expanding it. Returns false
+  /// for any other comparison, and unless the column's vector is kScaled.
   Result<bool> try_compare_scaled(const Node& comparison, const RowSet& rows, Truth& truth);
+  /// The case of two columns. It needs a common multiplier, which divides the distance of the
+  /// bases.
+  Result<bool> try_compare_scaled_columns(const Node& comparison, const RowSet& rows, Truth& truth);
   void keep_compared_rows(NodeIndex comparison_node, Operand left, Operand right, RowSet& rows);
 
   const CompiledPlan& plan_;

@@ -22,6 +22,7 @@ class DictionaryCache {
     if (dictionary.id != dictionary_id_ || dictionary.id == 0) {
       dictionary_id_ = dictionary.id;
       entry_count_ = 0;
+      is_consecutive_ = true;
       seen_row_count_ = 0;
     }
     seen_row_count_ += row_count;
@@ -30,18 +31,22 @@ class DictionaryCache {
       table_.resize(std::max({table_.size(), dictionary.entries.size(), kMinFlagCount}));
       for (; entry_count_ < dictionary.entries.size(); ++entry_count_) {
         table_[entry_count_] = compute(dictionary.entries[entry_count_]);
+        is_consecutive_ &= table_[entry_count_] == table_[0] + entry_count_;
       }
       seen_row_count_ = 0;
     }
     return table_.data();
   }
 
+  /// True if element i of the last table is its first element plus i.
+  bool is_consecutive() const { return is_consecutive_; }
   size_t get_size_bytes() const { return table_.capacity() * sizeof(T); }
 
  private:
   uint64_t dictionary_id_ = 0;
   size_t entry_count_ = 0;
   size_t seen_row_count_ = 0;
+  bool is_consecutive_ = true;
   std::vector<T> table_;
 };
 

@@ -22,11 +22,14 @@ void keep_ordering(Comparison comparison, Operand left, Operand right, RowSet& r
   const uint8_t width = choose_width(bounds, std::max(left.width, right.width));
   // Moves bounds.min to the least signed integer of `width`.
   const uint64_t shift = (uint64_t{1} << (8 * width - 1)) - static_cast<uint64_t>(bounds.min);
+  // The kernel doubles the width by itself.
+  const uint8_t element_width =
+      std::max({left.width, right.width, static_cast<uint8_t>((width + 1) / 2)});
   for (Operand* operand : {&left, &right}) {
-    *operand = resize_elements(*operand, width, rows.get_batch_size(), arena);
+    *operand = resize_elements(*operand, element_width, rows.get_batch_size(), arena);
     operand->base = static_cast<int64_t>(static_cast<uint64_t>(operand->base) + shift);
   }
-  keep_compared(left, right, comparison.accepts_equal, rows);
+  keep_compared(left, right, width, comparison.accepts_equal, rows);
 }
 
 void keep_satisfying_integers(Comparison comparison, const Operand& left, const Operand& right,

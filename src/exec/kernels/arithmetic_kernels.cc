@@ -111,6 +111,11 @@ void divide_integers(const Operand& values, Division division, size_t row_count,
 
 void scale_integers(const Operand& values, Scaling scaling, const RowSet& rows, uint32_t* output) {
   visit_lanes<uint32_t>(values, scaling.origin, [&](auto tag, auto load) HWY_ATTR {
+    if (scaling.multiplier == 1 && scaling.addends == nullptr) {
+      return for_each_masked_vector(tag, rows, [=](size_t row, auto mask, size_t) HWY_ATTR {
+        hn::StoreU(hn::IfThenElseZero(mask, load(row)), tag, output + row);
+      });
+    }
     const auto multiplier = hn::Set(tag, scaling.multiplier);
     for_each_masked_vector(tag, rows, [=](size_t row, auto mask, size_t) HWY_ATTR {
       auto result = hn::IfThenElseZero(mask, hn::Mul(load(row), multiplier));
@@ -120,6 +125,14 @@ void scale_integers(const Operand& values, Scaling scaling, const RowSet& rows, 
       hn::StoreU(result, tag, output + row);
     });
   });
+}
+
+/// Gather instructions are faster than scalar loads only from Sapphire Rapids on: they are slow on
+/// AMD processors, and on earlier Intel ones with the microcode against Downfall. Their indexes are
+/// signed.
+bool uses_gathers(size_t table_size) {
+  static const bool are_gathers_fast = (hwy::SupportedTargets() & HWY_AVX3_SPR) != 0;
+  return HWY_MAX_BYTES == 64 && are_gathers_fast && table_size <= INT32_MAX;
 }
 
 void look_up_indexes(const Operand& indexes, std::span<const uint32_t> table, size_t row_count,
@@ -142,13 +155,46 @@ void look_up_indexes(const Operand& indexes, std::span<const uint32_t> table, si
       }
     });
   }
-  // Scalar loads are faster than gather instructions on AMD processors, and as fast on others.
   if (indexes.is_constant()) return static_cast<void>(std::fill_n(output, row_count, table[0]));
   visit_width(indexes.width, [&]<class Element>(Element) HWY_ATTR {
     const auto* elements = static_cast<const Element*>(indexes.data);
+    size_t row = 0;
+    if constexpr (sizeof(Element) <= sizeof(uint32_t)) {
+      const D tag;
+      const size_t vector_row_count = uses_gathers(table.size()) ? row_count : 0;
+      for (; row + kLaneCount<D> <= vector_row_count; row += kLaneCount<D>) {
+        const auto lanes = resize_lanes(tag, hn::LoadU(hn::Rebind<Element, D>(), elements + row));
+        hn::StoreU(hn::GatherIndex(tag, table.data(), hn::BitCast(hn::RebindToSigned<D>(), lanes)),
+                   tag, output + row);
+      }
+    }
 #pragma GCC unroll 8
-    for (size_t row = 0; row < row_count; ++row) output[row] = table[elements[row]];
+    for (; row < row_count; ++row) output[row] = table[elements[row]];
   });
+}
+
+void set_indexed_bits(const uint32_t* indexes, size_t row_count, uint64_t* words) {
+  using D = Tag<uint32_t>;
+  const D tag;
+  size_t row = 0;
+  HWY_ALIGN_MAX uint32_t new_indexes[kMaxBlockRows + kLaneCount<D>];
+  size_t new_count = 0;
+  // Most bits of a distinct count are set already, and testing them needs no store.
+  const size_t vector_row_count = uses_gathers(0) ? row_count : 0;
+  for (; row + kLaneCount<D> <= vector_row_count; row += kLaneCount<D>) {
+    const auto lanes = hn::LoadU(tag, indexes + row);
+    const auto halves =
+        hn::GatherIndex(tag, reinterpret_cast<const uint32_t*>(words),
+                        hn::BitCast(hn::RebindToSigned<D>(), hn::ShiftRight<5>(lanes)));
+    const auto bits = hn::Shl(hn::Set(tag, 1), hn::And(lanes, hn::Set(tag, 31)));
+    const auto is_new = hn::Eq(hn::And(halves, bits), hn::Zero(tag));
+    hn::StoreU(hn::Compress(lanes, is_new), tag, new_indexes + new_count);
+    new_count += hn::CountTrue(tag, is_new);
+  }
+#pragma GCC unroll 4
+  for (size_t index = 0; index < new_count; ++index) set_bit(words, new_indexes[index]);
+#pragma GCC unroll 4
+  for (; row < row_count; ++row) set_bit(words, indexes[row]);
 }
 
 void order_doubles(const double* values, bool merges_zeros, size_t row_count, int64_t* output) {
@@ -250,6 +296,10 @@ void scale_integers(const Operand& values, Scaling scaling, const RowSet& rows, 
 void look_up_indexes(const Operand& indexes, std::span<const uint32_t> table, size_t row_count,
                      uint32_t* output) {
   NYALA_DISPATCH(look_up_indexes, indexes, table, row_count, output);
+}
+
+void set_indexed_bits(const uint32_t* indexes, size_t row_count, uint64_t* words) {
+  NYALA_DISPATCH(set_indexed_bits, indexes, row_count, words);
 }
 
 void order_doubles(const double* values, bool merges_zeros, size_t row_count, int64_t* output) {

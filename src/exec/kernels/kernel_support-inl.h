@@ -9,10 +9,13 @@
 #include <hwy/highway.h>
 
 #include "exec/kernels/kernels.h"
+#include "exec/kernels/prefetch_queue.h"
 
-/// Returns the result of the version of `kernel` for the instruction set in use.
-#define NYALA_DISPATCH(kernel, ...) \
-  HWY_EXPORT_T(Versions, kernel);   \
+/// Returns the result of the version of `kernel` for the instruction set in use. It first requests
+/// a few cache lines of the scan's next block.
+#define NYALA_DISPATCH(kernel, ...)         \
+  HWY_EXPORT_T(Versions, kernel);           \
+  PrefetchQueue::get_instance().run_step(); \
   return HWY_DYNAMIC_DISPATCH_T(Versions)(__VA_ARGS__)
 
 HWY_BEFORE_NAMESPACE();

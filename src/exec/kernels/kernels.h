@@ -19,9 +19,15 @@ namespace nyala::exec {
 /// Keeps the rows whose value is within `bounds`.
 void keep_within_bounds(const Operand& values, Bounds bounds, RowSet& rows);
 
+/// Gives partitions[i] those of `rows` that have the value first_value + i, and their number.
+/// Requires a width of 1, and that the encoding has those values.
+void split_rows(const Operand& values, int64_t first_value, const RowSet& rows,
+                std::span<RowPartition> partitions);
+
 /// Keeps the rows where left == right, or else left < right. Requires equal widths above 0. Values
-/// are truncated to that width and compared as signed integers.
-void keep_compared(const Operand& left, const Operand& right, bool is_equality, RowSet& rows);
+/// are truncated to `lane_width`, which is that width or twice it, and compared as signed integers.
+void keep_compared(const Operand& left, const Operand& right, size_t lane_width, bool is_equality,
+                   RowSet& rows);
 
 inline constexpr size_t kMinFlagCount = 256;
 /// Keeps the rows for which flags[codes[row]] is not 0. Requires kDictionary, and that at least
@@ -87,6 +93,9 @@ void scale_integers(const Operand& values, Scaling scaling, const RowSet& rows, 
 void look_up_indexes(const Operand& indexes, std::span<const uint32_t> table, size_t row_count,
                      uint32_t* output);
 
+/// Sets bit indexes[i] of `words` for up to kMaxBlockRows rows. Requires a valid index in each.
+void set_indexed_bits(const uint32_t* indexes, size_t row_count, uint64_t* words);
+
 /// Maps doubles to integers in the same order, with one NaN, which is greatest. If
 /// merges_zeros is false, -0 precedes 0.
 void order_doubles(const double* values, bool merges_zeros, size_t row_count, int64_t* output);
@@ -120,6 +129,8 @@ void combine_doubles(DoubleOperation operation, double* output, RowSet& rows);
 int64_t find_min(const Operand& values, const RowSet& rows);
 int64_t find_max(const Operand& values, const RowSet& rows);
 Int128 sum_integers(const Operand& values, const RowSet& rows, size_t row_count);
+/// Stores sum_integers of each of `partitions`, which are of one batch, in `sums`.
+void sum_partitions(const Operand& values, std::span<const RowPartition> partitions, Int128* sums);
 /// Exact, and empty without rows.
 Bounds find_bounds(const Operand& values, const RowSet& rows);
 double sum_doubles(const double* values, const RowSet& rows);

@@ -50,47 +50,93 @@ Bounds find_bounds(const Operand& values, const RowSet& rows) {
   return find_extremes<true, true>(values, rows);
 }
 
-/// Returns the sums of the low and of the high halves of the `Lane` lanes in the masked vectors.
-/// The total wraps, but its low halves follow from the sum of the high ones, which does not.
-template <class Lane, class D, class Load>
-HWY_INLINE std::pair<uint64_t, uint64_t> sum_halves(D tag, const RowSet& rows, Load load) {
-  constexpr int kHalfBits = 4 * sizeof(Lane);
-  const hn::Repartition<Lane, D> lanes;
-  hn::Vec<decltype(lanes)> totals[2] = {hn::Zero(lanes), hn::Zero(lanes)};
-  hn::Vec<decltype(lanes)> highs[2] = {hn::Zero(lanes), hn::Zero(lanes)};
-  for_each_masked_vector(tag, rows, [&](size_t row, auto mask, size_t index) HWY_ATTR {
-    const auto value = hn::BitCast(lanes, hn::IfThenElseZero(mask, load(row)));
-    totals[index % 2] = hn::Add(totals[index % 2], value);
-    highs[index % 2] = hn::Add(highs[index % 2], hn::ShiftRight<kHalfBits>(value));
-  });
-  const Lane high = hn::ReduceSum(lanes, hn::Add(highs[0], highs[1]));
-  const Lane total = hn::ReduceSum(lanes, hn::Add(totals[0], totals[1]));
-  return {static_cast<Lane>(total - (high << kHalfBits)), high};
-}
+/// Adds the masked vectors of a batch's elements. The values are base + element.
+template <class Element>
+class VectorSum {
+ public:
+  HWY_INLINE explicit VectorSum(int64_t base) : base_(base) {}
 
-Int128 sum_integers(const Operand& values, const RowSet& rows, size_t row_count) {
-  return visit_width(values.width, [&]<class Element>(Element) HWY_ATTR -> Int128 {
+  HWY_INLINE void add_vector(hn::Mask<Tag<Element>> mask, hn::Vec<Tag<Element>> elements) {
     const Tag<Element> tag;
-    const auto* elements = static_cast<const Element*>(values.data);
-    const auto load = [&](size_t row) HWY_ATTR { return hn::LoadU(tag, elements + row); };
     if constexpr (sizeof(Element) == 1) {
-      const hn::Repartition<uint64_t, Tag<Element>> lanes;
-      auto total = hn::Zero(lanes);
-      for_each_masked_vector(tag, rows, [&](size_t row, auto mask, size_t) HWY_ATTR {
-        total = hn::Add(total, hn::SumsOf8(hn::IfThenElseZero(mask, load(row))));
-      });
-      return Int128{values.base} * row_count + hn::ReduceSum(lanes, total);
-    } else if constexpr (sizeof(Element) < 8) {
-      const auto [low, high] = sum_halves<hwy::MakeWide<Element>>(tag, rows, load);
-      return Int128{values.base} * row_count + low + high;
+      total_ = hn::Add(total_, hn::SumsOf8(hn::IfThenElseZero(mask, elements)));
+    } else if constexpr (sizeof(Element) == 2) {
+      // One instruction adds pairs of signed elements. The sum of a block fits 32 bits.
+      const Tag<int16_t> signed_tag;
+      const auto shifted = hn::MaskedSub(mask, elements, hn::Set(tag, kShortOffset));
+      total_ = hn::Add(total_, hn::WidenMulPairwiseAdd(Lanes(), hn::BitCast(signed_tag, shifted),
+                                                       hn::Set(signed_tag, 1)));
     } else {
       // value - kMinInt64 is the unsigned integer in the same order.
-      const auto offset = broadcast_integer(tag, values.base ^ kMinInt64);
-      const auto [low, high] = sum_halves<uint64_t>(
-          tag, rows, [&](size_t row) HWY_ATTR { return hn::Add(load(row), offset); });
+      if (sizeof(Element) == 8)
+        elements = hn::Add(elements, broadcast_integer(tag, base_ ^ kMinInt64));
+      const auto lanes = hn::BitCast(Lanes(), hn::IfThenElseZero(mask, elements));
+      total_ = hn::Add(total_, lanes);
+      high_ = hn::Add(high_, hn::ShiftRight<32>(lanes));
+    }
+  }
+
+  HWY_INLINE Int128 compute_sum(size_t row_count) const {
+    const auto total = hn::ReduceSum(Lanes(), total_);
+    if constexpr (sizeof(Element) <= 2) {
+      return (Int128{base_} + (sizeof(Element) == 2 ? kShortOffset : 0)) * row_count + total;
+    } else {
+      // The total wraps, but its low halves follow from the sum of the high ones, which does not.
+      const uint64_t high = hn::ReduceSum(Lanes(), high_);
+      const uint64_t low = total - (high << 32);
+      if (sizeof(Element) == 4) return Int128{base_} * row_count + low + high;
       return Int128{kMinInt64} * row_count + low + (Int128{high} << 32);
     }
+  }
+
+ private:
+  static constexpr uint16_t kShortOffset = 0x8000;
+  using Lanes = Tag<std::conditional_t<sizeof(Element) == 2, int32_t, uint64_t>>;
+
+  hn::Vec<Lanes> total_ = hn::Zero(Lanes());
+  hn::Vec<Lanes> high_ = hn::Zero(Lanes());
+  int64_t base_;
+};
+
+Int128 sum_integers(const Operand& values, const RowSet& rows, size_t row_count) {
+  return visit_width(values.width, [&]<class Element>(Element) HWY_ATTR {
+    const Tag<Element> tag;
+    const auto* elements = static_cast<const Element*>(values.data);
+    VectorSum<Element> sum(values.base);
+    for_each_masked_vector(tag, rows, [&](size_t row, auto mask, size_t) HWY_ATTR {
+      sum.add_vector(mask, hn::LoadU(tag, elements + row));
+    });
+    return sum.compute_sum(row_count);
   });
+}
+
+void sum_partitions(const Operand& values, std::span<const RowPartition> partitions, Int128* sums) {
+  size_t first = 0;
+  visit_width(values.width, [&]<class Element>(Element) HWY_ATTR {
+    const Tag<Element> tag;
+    const auto* elements = static_cast<const Element*>(values.data);
+    for (; first + kUnrollCount <= partitions.size(); first += kUnrollCount) {
+      PrefetchQueue::get_instance().run_step();
+      const RowPartition* next = &partitions[first];
+      const VectorSum<Element> empty(values.base);
+      VectorSum<Element> totals[kUnrollCount] = {empty, empty, empty, empty};
+      for_each_vector(tag, next->rows.get_batch_size(), [&](size_t row) HWY_ATTR {
+        const auto loaded = hn::LoadU(tag, elements + row);
+#pragma GCC unroll 4
+        for (size_t index = 0; index < kUnrollCount; ++index) {
+          totals[index].add_vector(load_mask(tag, next[index].rows.get_words(), row), loaded);
+        }
+      });
+#pragma GCC unroll 4
+      for (size_t index = 0; index < kUnrollCount; ++index) {
+        sums[first + index] = totals[index].compute_sum(next[index].row_count);
+      }
+    }
+  });
+  for (; first < partitions.size(); ++first) {
+    sums[first] =
+        HWY_NAMESPACE::sum_integers(values, partitions[first].rows, partitions[first].row_count);
+  }
 }
 
 double sum_doubles(const double* values, const RowSet& rows) {
@@ -130,6 +176,15 @@ Bounds find_bounds(const Operand& values, const RowSet& rows) {
 Int128 sum_integers(const Operand& values, const RowSet& rows, size_t row_count) {
   if (values.is_constant()) return Int128{values.base} * row_count;
   NYALA_DISPATCH(sum_integers, values, rows, row_count);
+}
+
+void sum_partitions(const Operand& values, std::span<const RowPartition> partitions, Int128* sums) {
+  if (values.is_constant()) {
+    for (const RowPartition& partition : partitions)
+      *sums++ = Int128{values.base} * partition.row_count;
+    return;
+  }
+  NYALA_DISPATCH(sum_partitions, values, partitions, sums);
 }
 
 double sum_doubles(const double* values, const RowSet& rows) {

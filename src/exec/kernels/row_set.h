@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <cstring>
 
 #include "exec/block_cursor.h"
 
@@ -61,6 +62,8 @@ class RowSet {
   }
 
   size_t get_batch_size() const { return batch_size_; }
+  /// The caller must then set all words.
+  void set_batch_size(size_t batch_size) { batch_size_ = batch_size; }
   size_t get_word_count() const { return count_words(batch_size_); }
   const uint64_t* get_words() const { return words_; }
   uint64_t* get_words() { return words_; }
@@ -119,14 +122,32 @@ class RowSet {
   template <class Combine>
   void combine_words(const uint64_t* bitmap, Combine combine) {
     const size_t word_count = get_word_count();
-    for (size_t index = 0; index < word_count; ++index) {
-      words_[index] = combine(words_[index], bitmap[index]);
+    size_t index = 0;
+    // Compilers turn a fixed number of words into vector instructions.
+    for (constexpr size_t kStep = 8; index + kStep <= word_count; index += kStep) {
+      uint64_t others[kStep];
+      std::memcpy(others, bitmap + index, sizeof others);
+#pragma GCC unroll 8
+      for (size_t offset = 0; offset < kStep; ++offset) {
+        words_[index + offset] = combine(words_[index + offset], others[offset]);
+      }
     }
+    for (; index < word_count; ++index) words_[index] = combine(words_[index], bitmap[index]);
   }
 
   size_t batch_size_ = 0;
   /// The extra word lets the kernels load 8 bytes at any byte offset.
   uint64_t words_[kMaxBlockRows / kWordBits + 1];
+};
+
+/// The rows of a batch that have one combination of keys.
+struct RowPartition {
+  RowPartition() {}  // User-provided, so that value initialization does not clear the words.
+  RowPartition(const RowSet& rows, size_t row_count) : rows(rows), row_count(row_count) {}
+
+  RowSet rows;
+  size_t row_count = 0;
+  uint32_t group = 0;
 };
 
 inline RowSet subtract_rows(RowSet rows, const RowSet& removed) {

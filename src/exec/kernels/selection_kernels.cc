@@ -40,24 +40,82 @@ void keep_within_bounds(const Operand& values, Bounds bounds, RowSet& rows) {
   });
 }
 
-void keep_compared(const Operand& left, const Operand& right, bool is_equality, RowSet& rows) {
-  visit_width(left.width, [&]<class Element>(Element) HWY_ATTR {
-    using Lane = hwy::MakeSigned<Element>;
-    const Tag<Lane> tag;
-    const auto make_loader = [&](const Operand& operand) HWY_ATTR {
-      return [tag, elements = static_cast<const Lane*>(operand.data),
-              base = broadcast_integer(tag, operand.base)](size_t row)
-                 HWY_ATTR { return hn::Add(hn::LoadU(tag, elements + row), base); };
-    };
-    const auto load_left = make_loader(left);
-    const auto load_right = make_loader(right);
-    if (is_equality) {
-      keep_masked_rows(
-          tag, rows, [&](size_t row) HWY_ATTR { return hn::Eq(load_left(row), load_right(row)); });
-    } else {
-      keep_masked_rows(
-          tag, rows, [&](size_t row) HWY_ATTR { return hn::Lt(load_left(row), load_right(row)); });
+/// One pass of split_rows. It reads whole words of elements, which the padding allows.
+template <size_t kCount>
+void split_elements(const uint8_t* elements, uint8_t first_element, const RowSet& rows,
+                    RowPartition* partitions) {
+  const Tag<uint8_t> tag;
+  size_t counts[kCount] = {};
+  const size_t word_count = rows.get_word_count();
+  for (size_t word = 0; word < word_count; ++word, elements += kWordBits) {
+    uint64_t bits[kCount] = {};
+#pragma GCC unroll 4
+    for (size_t bit = 0; bit < kWordBits; bit += kLaneCount<Tag<uint8_t>>) {
+      const auto loaded = hn::LoadU(tag, elements + bit);
+#pragma GCC unroll 4
+      for (size_t index = 0; index < kCount; ++index) {
+        const auto is_equal = hn::Eq(loaded, broadcast_integer(tag, first_element + index));
+        bits[index] |= hn::BitsFromMask(tag, is_equal) << bit;
+      }
     }
+    const uint64_t selected = rows.get_words()[word];
+#pragma GCC unroll 4
+    for (size_t index = 0; index < kCount; ++index) {
+      partitions[index].rows.get_words()[word] = bits[index] & selected;
+      counts[index] += hwy::PopCount(bits[index] & selected);
+    }
+  }
+  for (size_t index = 0; index < kCount; ++index) {
+    partitions[index].rows.set_batch_size(rows.get_batch_size());
+    partitions[index].row_count = counts[index];
+  }
+}
+
+void split_rows(const Operand& values, int64_t first_value, const RowSet& rows,
+                std::span<RowPartition> partitions) {
+  const auto* elements = static_cast<const uint8_t*>(values.data);
+  const uint64_t first = static_cast<uint64_t>(first_value) - static_cast<uint64_t>(values.base);
+  size_t index = 0;
+  for (; index + kUnrollCount <= partitions.size(); index += kUnrollCount) {
+    PrefetchQueue::get_instance().run_step();
+    split_elements<kUnrollCount>(elements, first + index, rows, &partitions[index]);
+  }
+  for (; index < partitions.size(); ++index) {
+    split_elements<1>(elements, first + index, rows, &partitions[index]);
+  }
+}
+
+template <class Element, class Lane>
+void keep_compared_lanes(const Operand& left, const Operand& right, bool is_equality,
+                         RowSet& rows) {
+  const Tag<hwy::MakeSigned<Lane>> tag;
+  const auto make_loader = [&](const Operand& operand) HWY_ATTR {
+    return [tag, elements = static_cast<const Element*>(operand.data),
+            base = broadcast_integer(tag, operand.base)](size_t row) HWY_ATTR {
+      const auto loaded = hn::LoadU(hn::Rebind<Element, Tag<Lane>>(), elements + row);
+      return hn::Add(hn::BitCast(tag, resize_lanes(Tag<Lane>(), loaded)), base);
+    };
+  };
+  const auto load_left = make_loader(left);
+  const auto load_right = make_loader(right);
+  if (is_equality) {
+    keep_masked_rows(tag, rows,
+                     [&](size_t row) HWY_ATTR { return hn::Eq(load_left(row), load_right(row)); });
+  } else {
+    keep_masked_rows(tag, rows,
+                     [&](size_t row) HWY_ATTR { return hn::Lt(load_left(row), load_right(row)); });
+  }
+}
+
+void keep_compared(const Operand& left, const Operand& right, size_t lane_width, bool is_equality,
+                   RowSet& rows) {
+  visit_width(left.width, [&]<class Element>(Element) HWY_ATTR {
+    if constexpr (sizeof(Element) < 8) {
+      if (lane_width != sizeof(Element)) {
+        return keep_compared_lanes<Element, hwy::MakeWide<Element>>(left, right, is_equality, rows);
+      }
+    }
+    keep_compared_lanes<Element, Element>(left, right, is_equality, rows);
   });
 }
 
@@ -84,6 +142,17 @@ void keep_flagged_bytes(const uint8_t* codes, const uint8_t* flags, RowSet& rows
 }
 
 void keep_flagged_codes(const Operand& codes, const uint8_t* flags, RowSet& rows) {
+  constexpr size_t kShuffleBytes = 16;
+  if (codes.width == 1 && codes.dictionary.entries.size() <= kShuffleBytes) {
+    const Tag<uint8_t> tag;
+    const auto* elements = static_cast<const uint8_t*>(codes.data);
+    const auto table = hn::LoadDup128(tag, flags);
+    return keep_masked_rows(tag, rows, [&](size_t row) HWY_ATTR {
+      // The lanes of the padding are arbitrary.
+      const auto code = hn::And(hn::LoadU(tag, elements + row), hn::Set(tag, kShuffleBytes - 1));
+      return hn::Ne(hn::TableLookupBytes(table, code), hn::Zero(tag));
+    });
+  }
   if (codes.width == 1) {
     return keep_flagged_bytes(static_cast<const uint8_t*>(codes.data), flags, rows);
   }
@@ -214,8 +283,14 @@ void keep_within_bounds(const Operand& values, Bounds bounds, RowSet& rows) {
   NYALA_DISPATCH(keep_within_bounds, values, bounds, rows);
 }
 
-void keep_compared(const Operand& left, const Operand& right, bool is_equality, RowSet& rows) {
-  NYALA_DISPATCH(keep_compared, left, right, is_equality, rows);
+void keep_compared(const Operand& left, const Operand& right, size_t lane_width, bool is_equality,
+                   RowSet& rows) {
+  NYALA_DISPATCH(keep_compared, left, right, lane_width, is_equality, rows);
+}
+
+void split_rows(const Operand& values, int64_t first_value, const RowSet& rows,
+                std::span<RowPartition> partitions) {
+  NYALA_DISPATCH(split_rows, values, first_value, rows, partitions);
 }
 
 void keep_flagged_codes(const Operand& codes, const uint8_t* flags, RowSet& rows) {

@@ -8,7 +8,13 @@ namespace {
 using enum ExpressionKind;
 
 /// True if both bounds are known and left is below right, or equal if `accepts_equal`.
-bool is_below(const ValueView& left, const ValueView& right, bool accepts_equal) {
+[[gnu::always_inline]] inline bool is_below(const ValueView& left, const ValueView& right,
+                                            bool accepts_equal) {
+  const auto* left_integer = std::get_if<int64_t>(&left);
+  if (const auto* right_integer = std::get_if<int64_t>(&right);
+      left_integer != nullptr && right_integer != nullptr) {
+    return accepts_equal ? *left_integer <= *right_integer : *left_integer < *right_integer;
+  }
   if (is_null(left) || is_null(right)) return false;
   return Comparison{true, accepts_equal, false}.is_satisfied(compare_values(left, right));
 }

@@ -38,7 +38,13 @@ PageSummary RowsetStatistics::get_stored_summary(uint32_t slot_index,
                                                  ValueBounds default_bounds) const {
   const ColumnInfo* column = rowset_.get_stored_layout()->find_column_in_slot(slot_index);
   if (column == nullptr) return {default_bounds};
-  return rowset_.get_stored()->get_column_summary(column->id, default_bounds);
+  const StoredRowset& stored = *rowset_.get_stored();
+  // The summaries are usually in the order of the layout. A search would load many cache lines.
+  const size_t index = rowset_.get_stored_layout()->get_index(*column);
+  if (index < stored.columns.size() && stored.columns[index].id == column->id) {
+    return stored.columns[index].summary;
+  }
+  return stored.get_column_summary(column->id, default_bounds);
 }
 
 void RowsetStatistics::copy_slot(SlotColumn& column, size_t block_index) const {

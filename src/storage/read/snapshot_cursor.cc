@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "exec/kernels/prefetch_queue.h"
 #include "storage/history/key_history.h"
 #include "storage/write/version_rules.h"
 
@@ -60,10 +61,11 @@ SnapshotCursor::SnapshotCursor(std::shared_ptr<const Snapshot> snapshot,
 }
 
 Result<size_t> SnapshotCursor::advance_block() {
-  pages_.clear();
+  pages_.erase(pages_.begin(), pages_.end());
   single_row_.reset();
   cell_vectors_.reset();
-  string_bounds_.clear();
+  string_bound_count_ = 0;
+  exec::PrefetchQueue::get_instance().run_step();
   has_block_statistics_ = false;
   StoreLock lock(state_.mutex);
   do {
@@ -155,6 +157,8 @@ void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
   hinted_columns_.assign(column_ids.begin(), column_ids.end());
   if (!selection_.keys.empty()) return;
   absl::InlinedVector<PageExtent, 16> extents;
+  exec::PrefetchQueue& queue = exec::PrefetchQueue::get_instance();
+  queue.clear_ranges();
   StoreLock lock(state_.mutex);
   const Block& block = reader_.get_block();
   const Block* next_block = peek_block(1);
@@ -163,16 +167,25 @@ void SnapshotCursor::prefetch_columns(std::span<const ColumnId> column_ids) {
   if (later_block != nullptr && !later_block->has_slots()) later_block = nullptr;
   const auto add_slot = [&](size_t slot) {
     if (&block != prefetched_block_) extents.push_back(block.slots[slot].page.get_extent());
-    if (next_block != nullptr) extents.push_back(next_block->slots[slot].page.get_extent());
+    if (next_block != nullptr) {
+      const PageExtent extent = next_block->slots[slot].page.get_extent();
+      queue.add_range(extent.start, extent.size_bytes);
+      queue.add_range(extent.null_bitmap, extent.null_bitmap_bytes);
+    }
     if (later_block != nullptr) __builtin_prefetch(&later_block->slots[slot]);
   };
   for (const ColumnId column_id : column_ids) {
     if (const ColumnInfo* column = layout_.find_column(column_id)) add_slot(column->slot);
   }
   add_slot(ColumnLayout::kDeletedSlot);
+  for (const size_t slot : statistics_slots_) {
+    if (later_block != nullptr) __builtin_prefetch(&later_block->slots[slot]);
+  }
+  statistics_slots_.erase(statistics_slots_.begin(), statistics_slots_.end());
   lock.unlock();
   prefetched_block_ = next_block;
   prefetch_extents(extents);
+  queue.run_step();
 }
 
 void SnapshotCursor::prefetch_rows(std::span<const ColumnId> column_ids,
@@ -357,6 +370,8 @@ BlockStatistics SnapshotCursor::get_statistics(ColumnId column_id) {
     statistics_slot_ = column->slot;
     prefetch_metadata(true);
   }
+  if (!std::ranges::contains(statistics_slots_, column->slot))
+    statistics_slots_.push_back(column->slot);
   const Slot& slot = reader_.get_block().slots[column->slot];
   if (!snapshot_->is_within_bounds(slot.updated_at, state_.flush_time)) return {};
   const ValueBounds bounds = slot.bounds;
@@ -365,9 +380,10 @@ BlockStatistics SnapshotCursor::get_statistics(ColumnId column_id) {
     ValueBounds::StringScratch unused;
     return bounds.get_statistics(column->physical_type, unused);
   }
-  return bounds.get_statistics(
-      column->physical_type,
-      *string_bounds_.emplace_back(std::make_unique<ValueBounds::StringScratch>()));
+  if (string_bound_count_ == string_bounds_.size()) {
+    string_bounds_.push_back(std::make_unique<ValueBounds::StringScratch>());
+  }
+  return bounds.get_statistics(column->physical_type, *string_bounds_[string_bound_count_++]);
 }
 
 void SnapshotCursor::forward_column_hints() {
@@ -447,6 +463,7 @@ Result<Vector> SnapshotCursor::read_column(ColumnId column_id,
                       std::ranges::equal(selected_rows, std::array{*single_row_ - first_row_}))) {
     return read_single_row(*column);
   }
+  exec::PrefetchQueue::get_instance().run_step();
   ASSIGN_OR_RETURN(Page page, read_page(*column, !selected_rows.empty()));
   return pages_.emplace_back(std::move(page)).get_vector(first_row_);
 }

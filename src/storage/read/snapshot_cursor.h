@@ -86,6 +86,8 @@ class SnapshotCursor final : public BlockCursor {
   /// The slot whose statistics are prefetched: the first that was asked for in the latest block.
   std::optional<size_t> statistics_slot_;
   bool has_block_statistics_ = false;
+  /// All slots whose statistics were asked for since the last prefetch_columns.
+  absl::InlinedVector<size_t, 8> statistics_slots_;
   const Block* prefetched_block_ = nullptr;
 
   // The position in a key list.
@@ -114,6 +116,8 @@ class SnapshotCursor final : public BlockCursor {
   /// What the caller may still refer to.
   absl::InlinedVector<Page, 8> pages_;
   std::vector<std::unique_ptr<ValueBounds::StringScratch>> string_bounds_;
+  /// How many of those the current block uses.
+  size_t string_bound_count_ = 0;
 };
 
 }  // namespace nyala::storage
