@@ -26,11 +26,13 @@ void Scheduler::resume_time() {
 
 void Scheduler::schedule_tick() {
   if (tick_timer_ || tickers_.empty()) return;
-  tick_timer_ = loop_.start_timer(tick_interval_, [this] { run_tick(); });
+  tick_timer_ = loop_.start_timer(tick_interval_, [this] {
+    tick_timer_ = {};
+    run_tick();
+  });
 }
 
 void Scheduler::run_tick() {
-  tick_timer_ = {};
   const uint64_t last_id = last_ticker_id_;
   for (auto next = tickers_.begin(); next != tickers_.end() && next->first <= last_id;) {
     const uint64_t id = next->first;

@@ -33,13 +33,16 @@ class Scheduler {
   /// is for one of thousands of clients on a machine, whose wakeups would otherwise grow with the
   /// overload that delays them.
   void enable_adaptive_ticks() { has_adaptive_ticks_ = true; }
+  bool has_adaptive_ticks() const { return has_adaptive_ticks_; }
   Duration get_tick_interval() const { return tick_interval_; }
+  /// Calls all tickers. Besides the timer, it serves a change that their requests must follow at
+  /// once. It must not be called from a ticker.
+  void run_tick();
 
  private:
   friend class Ticker;
 
   void schedule_tick();
-  void run_tick();
   void record_latency(Duration latency);
 
   EventLoop& loop_;

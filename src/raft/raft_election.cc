@@ -111,23 +111,31 @@ LogIndex RaftGroup::force_single_voter(std::string address, uint64_t min_recover
 
 void RaftGroup::handle_vote_request(ServerId sender, const RaftMessage& message) {
   // Membership is not checked: the candidate may know a later configuration (section 4.1).
-  if (leader_id_ || (hard_state_.voted_for && hard_state_.voted_for != sender) ||
-      message.id < get_voting_position()) {
-    return;
+  if (leader_id_) return;
+  const EntryId position = get_voting_position();
+  // No pre-vote precedes a takeover, so its candidate may have a rival or too short a log.
+  if (hard_state_.voted_for == server_id_ &&
+      std::pair(message.id, server_id_) < std::pair(position, sender)) {
+    return driver_.schedule_election(ElectionTrigger::kSplitVote);
   }
+  if (hard_state_.voted_for && hard_state_.voted_for != sender) return;
+  if (message.id < position) return driver_.schedule_election(ElectionTrigger::kCandidateStale);
   if (!hard_state_.voted_for) {
     hard_state_.voted_for = sender;
     driver_.persist_state();
   }
   role_ = Follower{};
-  send_in_term(sender, {.kind = kVoteGrant});
+  send_in_term(sender, {.kind = kVoteGrant, .id = log_.get_last_id()});
   driver_.schedule_election(ElectionTrigger::kVoteGranted);
 }
 
-void RaftGroup::count_vote(ServerId voter) {
+void RaftGroup::count_vote(ServerId voter, EntryId last_id) {
   auto* candidate = std::get_if<Candidate>(&role_);
   if (candidate == nullptr || candidate->votes.empty()) return;
-  if (!std::ranges::contains(candidate->votes, voter)) candidate->votes.push_back(voter);
+  if (!std::ranges::contains(candidate->votes, voter)) {
+    candidate->votes.push_back(voter);
+    candidate->last_ids.emplace_back(voter, last_id);
+  }
   if (has_majority(candidate->votes)) become_leader();
 }
 

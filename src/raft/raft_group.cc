@@ -92,13 +92,17 @@ void RaftGroup::handle_message(ServerId sender, const RaftMessage& message) {
     }
     return;
   }
-  if (message.term > get_term()) advance_term(message.term);
+  if (message.term > get_term()) {
+    const bool was_leader = is_leader();
+    advance_term(message.term);
+    if (was_leader) driver_.schedule_election(ElectionTrigger::kDeposed);
+  }
 
   switch (message.kind) {
     case kVoteRequest:
       return handle_vote_request(sender, message);
     case kVoteGrant:
-      return count_vote(sender);
+      return count_vote(sender, message.id);
     case kStepDown:
       if (leader_id_ == sender) set_leader({});
       return;
@@ -231,8 +235,9 @@ void RaftGroup::restore_commit_index(LogIndex index) {
   commit_index_ = std::max(commit_index_, index);
 }
 
-void RaftGroup::request_leadership() {
-  if (leader_id_ && !is_leader() && can_lead()) send_in_term(leader_id_, {.kind = kTransferQuery});
+void RaftGroup::request_leadership(bool is_for_excess) {
+  if (leader_id_ && !is_leader() && can_lead())
+    send_in_term(leader_id_, {.kind = kTransferQuery, .round = is_for_excess});
 }
 
 void RaftGroup::discard_through(LogIndex index) {

@@ -35,6 +35,8 @@ struct HardState {
 enum class ElectionTrigger : uint8_t {
   kLeaderLost,     ///< Campaign in the order of succession.
   kVoteGranted,    ///< Another replica is campaigning: give it time.
+  kDeposed,        ///< A later term has ended this leadership: give its candidate a moment.
+  kSplitVote,      ///< This replica and a worse candidate share a term: campaign again now.
   kCandidateStale  ///< A candidate with a shorter log cannot win: campaign now.
 };
 
@@ -152,10 +154,15 @@ class RaftGroup {
 
   /// Starts a pre-vote (section 9.6) unless a leader is known or this replica may not lead.
   void start_campaign();
+  /// Starts an election at once, even against a known leader. Requires can_lead().
+  void start_election();
+  bool can_lead() const;
+  /// Returns the entry that a candidate's log must reach for this replica's vote.
+  EntryId get_voting_position() const;
   /// While false, the replica does not campaign, even on a transfer.
   void set_may_campaign(bool may_campaign) { may_campaign_ = may_campaign; }
   /// Asks the leader for a transfer to this replica.
-  void request_leadership();
+  void request_leadership(bool is_for_excess = false);
 
   /// Sets HardState::is_unverified without persisting it, unless the group has no other member and
   /// `has_lost_writes` is false. Requires that no message has been handled.
@@ -228,7 +235,8 @@ class RaftGroup {
   /// True if a follower is deferred while an entry or a round awaits a majority. The driver then
   /// calls hedge_majority after a delay.
   bool awaits_chosen_followers() const;
-  /// Sends what was deferred if a majority has not acknowledged what it awaited at the last call.
+  /// Sends what was deferred, and defers no more, if a majority has not acknowledged what it
+  /// awaited at the last call.
   void hedge_majority();
   /// Sends the commit index to the followers that have not got it with an append.
   void send_commit_index();
@@ -263,6 +271,8 @@ class RaftGroup {
   struct Candidate {
     std::vector<ServerId> pre_votes;
     std::vector<ServerId> votes;
+    /// The last entries of the other voters in `votes`.
+    std::vector<std::pair<ServerId, EntryId>> last_ids;
   };
   struct Leader {
     std::vector<Progress> progress;
@@ -298,15 +308,12 @@ class RaftGroup {
   void acknowledge_entries();
 
   // raft_election.cc
-  bool can_lead() const;
-  EntryId get_voting_position() const;
   bool has_majority(const std::vector<ServerId>& server_ids) const;
   void request_votes(MessageKind kind, Term term);
   void handle_pre_vote_request(ServerId sender, const RaftMessage& message);
   void handle_vote_request(ServerId sender, const RaftMessage& message);
   void count_pre_vote(ServerId voter);
-  void count_vote(ServerId voter);
-  void start_election();
+  void count_vote(ServerId voter, EntryId last_id);
 
   // raft_verification.cc
   void handle_verification_message(ServerId sender, const RaftMessage& message);

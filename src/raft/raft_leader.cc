@@ -36,11 +36,19 @@ void set_mode(Progress& progress, Progress::Mode mode) {
 }  // namespace
 
 void RaftGroup::become_leader() {
+  const auto last_ids = std::move(std::get<Candidate>(role_).last_ids);
   role_ = Leader{.first_index = log_.get_last_index() + 1};
   set_leader(server_id_);
   update_members();
   // The members probably match already, and a rejection costs no more than a probe.
   for (Progress& progress : get_leader().progress) progress.mode = Progress::Mode::kReplicating;
+  // A voter that the previous leader has deferred gets its missing entries in the first append.
+  for (const auto& [voter, last_id] : last_ids) {
+    Progress* progress = find_progress(voter);
+    if (progress != nullptr && last_id.index && log_.has_entry(last_id)) {
+      progress->next_index = last_id.index + 1;
+    }
+  }
   append_own_entry(EntryKind::kNoOp, {});
 }
 
@@ -104,6 +112,7 @@ void RaftGroup::hedge_majority() {
   Leader& leader = get_leader();
   if (commit_index_ < leader.awaited_index || get_confirmed_round() < leader.awaited_round) {
     send_deferred_messages();
+    clear_deferrals();
   }
   leader.awaited_index = log_.get_last_index();
   leader.awaited_round = leader.round;

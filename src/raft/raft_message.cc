@@ -39,11 +39,11 @@ void decode_entries(ByteReader& reader, const SharedBytes& buffer, const RaftMes
 
 std::string_view get_kind_name(MessageKind kind) {
   static constexpr std::array<std::string_view, std::to_underlying(kLastMessageKind)> kNames = {
-      "PreVoteRequest", "PreVoteGrant", "VoteRequest",  "VoteGrant",    "TermNotice",
-      "Append",         "AppendAck",    "AppendReject", "Heartbeat",    "HeartbeatAck",
-      "CopyNeeded",     "CopyOffer",    "RetainLog",    "StepDown",     "CampaignNow",
-      "TransferQuery",  "CloseRequest", "CloseGrant",   "CloseRefusal", "StateRequest",
-      "StateResponse",  "Verified"};
+      "PreVoteRequest", "PreVoteGrant", "VoteRequest",   "VoteGrant",    "TermNotice",
+      "Append",         "AppendAck",    "AppendReject",  "Heartbeat",    "HeartbeatAck",
+      "CopyNeeded",     "CopyOffer",    "RetainLog",     "StepDown",     "CampaignNow",
+      "TransferQuery",  "CloseRequest", "CloseGrant",    "CloseRefusal", "StateRequest",
+      "StateResponse",  "Verified",     "TakeoverQuery", "TakeoverReply"};
   return kNames[std::to_underlying(kind) - 1];
 }
 

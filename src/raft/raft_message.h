@@ -15,11 +15,11 @@ enum class MessageKind : uint8_t {
   kPreVoteRequest = 1,  ///< `term` is the term that the sender would start; `id` its last entry.
   kPreVoteGrant,        ///< `term` is that of the request.
   kVoteRequest,         ///< `id` is the sender's last entry.
-  kVoteGrant,
-  kTermNotice,    ///< Tells the sender of a stale message the current term.
-  kAppend,        ///< `entries` follow `id`; `index` is the commit index.
-  kAppendAck,     ///< The sender's durable log matches through `index`.
-  kAppendReject,  ///< Nothing matched at `index`; `id` is the last entry that might.
+  kVoteGrant,           ///< `id` is the sender's last entry, or zero from release 0.6.0.
+  kTermNotice,          ///< Tells the sender of a stale message the current term.
+  kAppend,              ///< `entries` follow `id`; `index` is the commit index.
+  kAppendAck,           ///< The sender's durable log matches through `index`.
+  kAppendReject,        ///< Nothing matched at `index`; `id` is the last entry that might.
   /// `index` is the commit index. A nonzero `round` asks for kHeartbeatAck, with a promise of
   /// `timestamp`.
   kHeartbeat,
@@ -31,7 +31,8 @@ enum class MessageKind : uint8_t {
   kStepDown,     ///< The sender no longer leads in `term`.
   kCampaignNow,  ///< Completes a leadership transfer; `index` is the commit index.
   /// The sender is ready to take over. From a leader, it invites this message from the voters that
-  /// have applied the entry at `index`.
+  /// have applied the entry at `index`. With a `round` of 1, the sender only offers to relieve a
+  /// server that leads too many groups.
   kTransferQuery,
   kCloseRequest,    ///< Asks the leader to close `timestamp`.
   kCloseGrant,      ///< No entry after `index` will commit at or below `timestamp`.
@@ -42,9 +43,14 @@ enum class MessageKind : uint8_t {
   /// empty if `configuration` is known to be committed. Also uses the two flags.
   kStateResponse,
   kVerified,  ///< The sender has ignored all earlier messages, and now takes part.
+  /// A client has found the leader of `term` silent. `id` is the last entry that a candidate must
+  /// have for the sender's vote, and `round` is 1 if the sender would lead. RaftGroup gets neither
+  /// this kind nor the next.
+  kTakeoverQuery,
+  kTakeoverReply,  ///< The same fields. From the leader, it only shows that the leader runs.
 };
 
-inline constexpr MessageKind kLastMessageKind = MessageKind::kVerified;
+inline constexpr MessageKind kLastMessageKind = MessageKind::kTakeoverReply;
 
 /// A view: it does not own `entries` or the configurations.
 struct RaftMessage {

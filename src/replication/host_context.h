@@ -99,6 +99,10 @@ class HostContext {
   /// The host is shutting down, and its replicas no longer campaign.
   bool is_resigning = false;
   bool is_storage_full = false;
+  /// The consecutive ticks at which nothing has kept this host from leading.
+  uint64_t stable_tick_count = 0;
+  /// The leaderships that this host may still give up in this tick because of its capacity.
+  size_t excess_leader_count = 0;
   /// See ReplicaHost::record_master_contact.
   bool is_isolated_from_masters = false;
   /// See ReplicaHost::set_time_source. May be null.

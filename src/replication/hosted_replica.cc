@@ -20,6 +20,10 @@ constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
 /// When a new leader with an apply backlog offers its leadership before that interval has passed.
 constexpr std::array<size_t, 3> kEarlyOfferTicks{3, 6, 12};
 constexpr size_t kMaxBlockedTicks = 4 * kTicksPerFailureTimeout;
+/// An election that has just begun is expected to end within this part of the failure timeout.
+constexpr int kExpectationDivisor = 40;
+/// Followers keep their recent entries while less than this fraction of the log cache is used.
+constexpr size_t kFollowerCacheDivisor = 4;
 /// A follower applies when this much has accumulated, and at these intervals.
 constexpr size_t kApplyBatchBytes = 32 << 10;
 constexpr uint64_t kTicksPerApply = 3;
@@ -81,10 +85,24 @@ bool HostedReplica::is_referenced() const {
   return !operations_.is_empty() || is_copying_ || callback_token_.use_count() > 1 || is_queued();
 }
 
+ServerId HostedReplica::get_expected_leader() const {
+  const bool is_pending =
+      (get_term() < expected_term_ || (get_term() == expected_term_ && !has_leader())) &&
+      context_.loop.get_monotonic_time() < expectation_end_time_;
+  return is_pending ? expected_leader_id_ : ServerId{};
+}
+
+void HostedReplica::expect_leader(ServerId server_id, Term term) {
+  expected_leader_id_ = server_id;
+  expected_term_ = term;
+  expectation_end_time_ =
+      context_.loop.get_monotonic_time() + context_.options.failure_timeout / kExpectationDivisor;
+}
+
 LeaderHint HostedReplica::get_leader_hint() const {
-  const ServerId leader_id = is_leader() && group_.get_transfer_target()
-                                 ? group_.get_transfer_target()
-                                 : group_.get_leader_id();
+  ServerId leader_id = is_leader() && group_.get_transfer_target() ? group_.get_transfer_target()
+                                                                   : group_.get_leader_id();
+  if (!leader_id && !is_about_to_lead()) leader_id = get_expected_leader();
   return {leader_id,
           leader_id == context_.options.server_id ? context_.options.address
                                                   : context_.transport->get_peer_address(leader_id),
@@ -320,6 +338,10 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
   // A recovered group can be at a lower index than the one that has removed this replica.
   if (get_recovery_epoch(message.term) > get_recovery_epoch(get_term())) membership_index_ = {};
   if (!message.entries.empty() && !admit_append(sender, message)) return;
+  if (message.kind == MessageKind::kTransferQuery && message.round != 0) {
+    if (context_.excess_leader_count == 0) return;
+    --context_.excess_leader_count;
+  }
   context_.are_members_changed |= message.kind == MessageKind::kStateResponse;
   group_.handle_message(sender, message);
   context_.schedule_worker(*this);
@@ -328,6 +350,11 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
   switch (message.kind) {
     case MessageKind::kCopyOffer:
       if (message.term == get_term()) handle_copy_offer(sender, message);
+      return;
+    case MessageKind::kVoteRequest:
+      if (message.term == get_term() && expected_term_ < message.term) {
+        expect_leader(sender, message.term);
+      }
       return;
     case MessageKind::kRetainLog:
       return retain_log(message.index);
@@ -371,8 +398,17 @@ void HostedReplica::update_durable_index() {
 // takes the cache misses of the tablet's state for all of them.
 bool HostedReplica::is_apply_due() const {
   return is_leader() || is_apply_tick_ || urgent_commit_index_ || !group_.get_leader_id() ||
-         !get_applier()->is_idle() || get_read_waiters()->has_waiters() ||
-         group_.get_log().get_cached_bytes() >= kApplyBatchBytes;
+         !get_applier()->is_idle() || get_read_waiters()->has_waiters() || has_apply_batch();
+}
+
+bool HostedReplica::has_apply_batch() const {
+  const RaftLog& log = group_.get_log();
+  if (log.get_cached_bytes() < kApplyBatchBytes) return false;
+  const LogIndex first_index =
+      std::max(get_applier()->get_delivered_index() + 1, log.get_first_cached_index());
+  size_t size_bytes = 0;
+  take_entries(log.get_cached_entries(first_index), kApplyBatchBytes, size_bytes);
+  return size_bytes >= kApplyBatchBytes;
 }
 
 void HostedReplica::process_work() {
@@ -417,6 +453,9 @@ void HostedReplica::evict_entries() {
         index = progress.next_index - 1;
       }
     }
+  } else if (context_.cached_bytes <= options.log_cache_bytes / kFollowerCacheDivisor) {
+    // After a takeover, the deferred follower needs the entries since its leader's last tick.
+    index = std::min(index, tick_indexes_.back());
   }
   group_.evict_through(index);
   context_.cached_bytes += log.get_cached_bytes() - accounted_cached_bytes_;
@@ -477,9 +516,11 @@ void HostedReplica::handle_tick() {
   }
   if (get_read_waiters() && get_read_waiters()->has_waiters()) get_read_waiters()->handle_tick();
   if (group_.is_unverified()) handle_verification_tick();
+  tick_indexes_ = {group_.get_log().get_last_index(), tick_indexes_.front()};
   if (is_leader()) {
     handle_leader_tick();
   } else {
+    if (accounted_cached_bytes_ != 0) evict_entries();
     quorumless_tick_count_ = transfer_tick_count_ = backlog_tick_count_ = 0;
     is_apply_tick_ = (context_.tick_count + tablet_id_.value) % kTicksPerApply == 0 &&
                      is_running() &&
@@ -575,16 +616,52 @@ bool HostedReplica::has_apply_backlog() const {
               context_.clock->get_last_timestamp());
 }
 
-bool HostedReplica::request_preferred_leadership() {
+bool HostedReplica::is_first_with_capacity() const {
+  const PeerTransport& transport = *context_.transport;
+  const Configuration& configuration = group_.get_configuration();
+  const ServerId leader_id = group_.get_leader_id();
+  if (transport.get_own_condition() > transport.get_condition(leader_id)) return false;
+  return std::ranges::none_of(configuration.members, [&](const Member& member) {
+    const ServerId voter = member.server_id;
+    // A full leader keeps what it has, so that no leadership moves back and forth.
+    const LeaderLoad limit = voter == leader_id ? LeaderLoad::kExcessive : LeaderLoad::kFull;
+    return member.is_voter && is_peer_up(voter) && is_preceded_by(voter) &&
+           (voter == configuration.preferred_leader || transport.get_leader_load(voter) < limit);
+  });
+}
+
+bool HostedReplica::request_leadership(bool has_capacity) {
   const ServerId preferred_leader = group_.get_configuration().preferred_leader;
-  if (!preferred_leader || is_leader() ||
-      (preferred_leader == group_.get_leader_id() && !has_slow_leader()) || !is_running() ||
-      !group_.get_leader_id() || has_apply_backlog() || context_.tick_count < next_transfer_tick_ ||
-      election_timer_.compute_rank() != 0 || !may_lead()) {
+  if (!preferred_leader || is_leader() || !is_running() || !group_.get_leader_id() ||
+      (!has_capacity && preferred_leader != context_.options.server_id) ||
+      context_.tick_count < next_transfer_tick_ || !is_first_with_capacity() ||
+      has_apply_backlog() || !may_lead()) {
     return false;
   }
   next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
-  group_.request_leadership();
+  expect_leader(context_.options.server_id, get_term() + 1);
+  group_.request_leadership(/*is_for_excess=*/is_preceded_by(group_.get_leader_id()));
+  return true;
+}
+
+bool HostedReplica::may_take_over() const {
+  const uint64_t tick_count = context_.tick_count;
+  // A saturated server would only move the queue of an overloaded leader to itself.
+  return is_running() && group_.can_lead() && may_lead() && !has_apply_backlog() &&
+         !is_catching_up() && context_.stable_tick_count > 0 &&
+         context_.transport->get_own_condition() == ServerCondition::kNormal &&
+         !context_.transport->is_saturated() && tick_count >= next_campaign_tick_ &&
+         std::max(takeover_debt_tick_, tick_count) - tick_count <
+             context_.options.max_takeover_burst * kTicksPerFailureTimeout;
+}
+
+bool HostedReplica::take_over_leadership() {
+  if (!may_take_over()) return false;
+  takeover_debt_tick_ =
+      std::max(takeover_debt_tick_, context_.tick_count) + kTicksPerFailureTimeout;
+  expect_leader(context_.options.server_id, get_term() + 1);
+  group_.start_election();
+  context_.schedule_worker(*this);
   return true;
 }
 
@@ -755,6 +832,11 @@ void HostedReplica::schedule_election(ElectionTrigger trigger) {
 }
 
 void HostedReplica::handle_leadership_loss() {
+  // Stalls come in bursts, so a leader that was replaced does not return at once.
+  if (!group_.get_transfer_target()) {
+    next_transfer_tick_ =
+        std::max(next_transfer_tick_, context_.tick_count + kTicksPerFailureTimeout);
+  }
   retain_log(get_anchored_index());
   if (get_applier()) get_applier()->abandon_proposals(group_.get_commit_index());
 }

@@ -29,6 +29,11 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   Term get_term() const override { return group_.get_term(); }
   LogIndex get_commit_index() const override { return group_.get_commit_index(); }
   bool is_leader() const override { return group_.is_leader(); }
+  bool is_about_to_lead() const override {
+    return get_expected_leader() == context_.options.server_id;
+  }
+  /// Returns the candidate of a takeover, transfer or election that has just begun, or zero.
+  ServerId get_expected_leader() const;
   LeaderHint get_leader_hint() const override;
   /// For a tombstone: the other members of its last configuration in turn, until a restart.
   LeaderHint choose_former_peer();
@@ -66,9 +71,6 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
   /// See ReplicaHost::find_voter_configuration.
   const Configuration* find_voter_configuration() const;
-  bool has_slow_leader() const {
-    return context_.transport->get_condition(group_.get_leader_id()) != ServerCondition::kNormal;
-  }
   const RaftGroup& get_group() const { return group_; }
   const LogStore& get_log_store() const { return store_; }
   DirectoryName get_directory_name() const { return {tablet_id_, directory_id_}; }
@@ -87,9 +89,15 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void handle_tick();
   void process_work() override;
   void handle_hedge_timeout() override;
-  /// Asks for leadership if this replica is ready, and is the preferred leader or, while that is
-  /// down or slow, its first successor. Returns whether it asked.
-  bool request_preferred_leadership();
+  /// Asks for leadership if this replica is ready, and is the first in the order of succession
+  /// whose server has capacity. The preferred leader needs none. Returns whether it asked.
+  bool request_leadership(bool has_capacity);
+  /// True if this replica could serve at once, and has not started too many takeovers.
+  bool may_take_over() const;
+  /// Starts an election against the present leader, if may_take_over(). Returns whether it did.
+  bool take_over_leadership();
+  /// True if `voter` is before this replica in the order of succession.
+  bool is_preceded_by(ServerId voter) const { return election_timer_.is_preceded_by(voter); }
   /// Starts a transfer to any suitable voter. Returns false if it leads no longer, or if no other
   /// voter is up.
   bool resign_leadership();
@@ -194,9 +202,14 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// True if the followers that are not slow can elect a leader without this one.
   bool has_fast_majority() const;
   bool may_lead() const;
+  /// True if no voter that is up and has capacity precedes this one, and the leader is no faster.
+  bool is_first_with_capacity() const;
   Result<void> check_leadership() const;
   Result<void> check_proposal_capacity(ProposalClass proposal_class, size_t size_bytes) const;
   void start_campaign();
+  /// Makes get_expected_leader return `server_id` until `term` has a leader, or for a few round
+  /// trips.
+  void expect_leader(ServerId server_id, Term term);
   void handle_leader_tick();
   /// For a host whose disk is full, or that is isolated from the masters.
   void transfer_leadership_if_impaired();
@@ -208,6 +221,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void choose_quorum();
   void update_durable_index();
   bool is_apply_due() const;
+  bool has_apply_batch() const;
   void evict_entries();
   void track_catch_up(const RaftMessage& append);
   bool is_catching_up() const;
@@ -276,6 +290,14 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   size_t blocked_tick_count_ = 0;
   LogIndex blocked_commit_index_;
   uint64_t next_campaign_tick_ = 0;
+  /// These three are set by expect_leader.
+  ServerId expected_leader_id_;
+  Term expected_term_;
+  MonotonicTime expectation_end_time_;
+  /// Each takeover moves it ahead, and none starts while it is too far in the future.
+  uint64_t takeover_debt_tick_ = 0;
+  /// The last index of the log at the last two ticks, the latest first.
+  std::array<LogIndex, 2> tick_indexes_{};
   size_t transfer_tick_count_ = 0;
   uint64_t next_transfer_tick_ = 0;
   /// The ticks for which the first entry of this leader's term has been committed but not applied.

@@ -8,6 +8,8 @@
 #include "replication/log/follower_lag.h"
 #include "replication/log/log_trimmer.h"
 #include "replication/read/read_coordinator.h"
+#include "replication/takeover/leader_balancer.h"
+#include "replication/takeover/takeover_coordinator.h"
 
 namespace nyala {
 namespace {
@@ -18,18 +20,12 @@ constexpr uint64_t kCongestedWalFactor = 8;
 /// A restarted server that is still behind after this long slows its peers' writers after all, or
 /// it might never catch up.
 constexpr uint64_t kMaxPressureExemptionTicks = 60 * kTicksPerFailureTimeout;
-/// Leaderships return to a server only after it has been healthy for this long, a few per tick.
+/// Leaderships return to a server only after it has been healthy for this long.
 constexpr uint64_t kStableTicksBeforeLeading = 2 * kTicksPerFailureTimeout;
 /// An answer of the masters counts for this long.
 constexpr uint64_t kMasterContactTicks = 3 * kTicksPerFailureTimeout / 2;
 /// After an election among the masters, the servers find the leader within this time of each other.
 constexpr uint64_t kMasterIsolationTicks = 3 * kTicksPerFailureTimeout;
-constexpr size_t kLeadershipRequestsPerTick = 2;
-/// They leave a slow server this many times faster. They also return so in the ticks after its
-/// recovery, because its pages are cached, and each intermediate set of leaders needs its own
-/// views.
-constexpr size_t kSlowLeaderSpeedup = 32;
-constexpr uint64_t kFastReturnTicks = 5 * kTicksPerFailureTimeout;
 /// A host whose WAL waits for space counts as hung once this many messages wait for the WAL.
 constexpr size_t kMaxTasksAwaitingSpace = 10'000;
 constexpr Duration kResignationPollInterval = std::chrono::milliseconds(5);
@@ -46,6 +42,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
         copy_target_(*context_),
         log_trimmer_(*context_, replicas_),
         read_coordinator_(*context_, std::bind_front(&ReplicaHostImpl::find_running_replica, this)),
+        takeovers_(*context_, std::bind_front(&ReplicaHostImpl::find_hosted_replica, this)),
         copy_rate_(get_gauge(context_->environment.get_metrics(),
                              "nyala_copy_limit_bytes_per_second",
                              "The current limit on replica copy traffic.")),
@@ -375,11 +372,16 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
         [this](const SharedBytes&, const RpcResponder& responder) {
           responder.send_response(encode_condition(context_->transport->get_own_condition()));
         });
+    rpc_server_.register_handler(
+        kTakeoverMethod, PeerRole::kReadOnly,
+        std::bind_front(&TakeoverCoordinator::handle_request, &takeovers_));
   }
 
   void handle_message(ServerId sender, TabletId tablet_id, const RaftMessage& message) override {
     if (HostedReplica* replica = find_hosted_replica(tablet_id)) [[likely]] {
-      replica->handle_message(sender, message);
+      message.kind >= MessageKind::kTakeoverQuery
+          ? takeovers_.handle_message(sender, *replica, message)
+          : replica->handle_message(sender, message);
     } else if (message.kind == MessageKind::kCopyOffer ||
                // A member whose creation was missed votes with an empty log, or the group could be
                // left without a majority. A candidate whose own log is empty waits for the creation
@@ -473,7 +475,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
                             kCongestedWalFactor * context_->options.max_peer_queue_bytes,
             .write_pressure_percent = is_exempt ? uint8_t{0} : write_pressure_percent_,
             .is_wal_reserve_low = wal.is_disk_full() && !wal.has_reserve_after(0),
-            .has_master_contact = has_master_contact()};
+            .has_master_contact = has_master_contact(),
+            .leader_load = leader_balancer_.get_load()};
   }
 
   bool has_master_contact() const { return context_->tick_count < master_contact_end_tick_; }
@@ -488,6 +491,7 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   void prepare_frames() {
     if (std::exchange(context_->are_members_changed, false)) update_group_members();
     context_->transport->set_health(get_health());
+    takeovers_.handle_flush();
   }
 
   void handle_tick() {
@@ -503,7 +507,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     detect_master_isolation();
     for (HostedReplica* replica : live_replicas_) replica->handle_tick();
     update_stability();
-    request_preferred_leaderships();
+    leader_balancer_.handle_tick(live_replicas_,
+                                 context_->stable_tick_count >= kStableTicksBeforeLeading);
     // A host that knows a leader has compared its wall clock with its peers'.
     if (is_disk_full() && std::ranges::any_of(live_replicas_, &HostedReplica::has_leader)) {
       context_->clock->extend_clock_upper_bound_in_place(
@@ -559,20 +564,8 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
     const bool is_stable = !health.is_disk_hung && !health.is_disk_full && !health.is_congested &&
                            !is_catching_up && !context_->is_isolated_from_masters &&
                            context_->transport->get_own_condition() != ServerCondition::kStalled;
-    stable_tick_count_ = is_stable ? stable_tick_count_ + 1 : 0;
-    if (stable_tick_count_ >= kStableTicksBeforeLeading) is_recovering_ = false;
-  }
-
-  void request_preferred_leaderships() {
-    if (is_slow()) fast_return_end_tick_ = context_->tick_count + kFastReturnTicks;
-    if (stable_tick_count_ < kStableTicksBeforeLeading) return;
-    const bool has_recovered = !is_slow() && context_->tick_count < fast_return_end_tick_;
-    size_t request_count = 0;
-    for (HostedReplica* replica : live_replicas_) {
-      request_count += replica->request_preferred_leadership() *
-                       (has_recovered || replica->has_slow_leader() ? 1 : kSlowLeaderSpeedup);
-      if (request_count >= kLeadershipRequestsPerTick * kSlowLeaderSpeedup) return;
-    }
+    context_->stable_tick_count = is_stable ? context_->stable_tick_count + 1 : 0;
+    if (context_->stable_tick_count >= kStableTicksBeforeLeading) is_recovering_ = false;
   }
 
   const std::unique_ptr<HostContext> context_;
@@ -581,7 +574,6 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   CopyTarget copy_target_;
   uint64_t master_contact_end_tick_ = 0;
   uint64_t isolated_tick_count_ = 0;
-  uint64_t fast_return_end_tick_ = 0;
   ReplicaMap replicas_;
   absl::flat_hash_map<TabletId, HostedReplica*> replica_index_;
   /// Without the dropped ones, which have no periodic work, from the next tick on.
@@ -591,13 +583,14 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   LogTrimmer log_trimmer_;
   FollowerLagMonitor follower_lag_;
   ReadCoordinator read_coordinator_;
+  TakeoverCoordinator takeovers_;
   DiskBalancer disk_balancer_{*context_};
+  LeaderBalancer leader_balancer_{*context_};
   std::vector<DirectoryName> unused_directories_;
   WalPosition first_record_position_;
   TabletId verification_horizon_;
   TabletId lost_write_horizon_;
   uint8_t write_pressure_percent_ = 0;
-  uint64_t stable_tick_count_ = 0;
   size_t unresponsive_tick_count_ = 0;
   /// From a restart until the backlog is applied. Meanwhile the host asks for no leadership, and
   /// its write pressure is no reason for its peers to slow their writers.

@@ -92,6 +92,9 @@ class Replica {
   virtual LogIndex get_commit_index() const = 0;
   /// True if this replica believes that it leads. Reads need ReplicaHost's confirmation.
   virtual bool is_leader() const = 0;
+  /// True for a few round trips at most, while a takeover or a transfer to this replica runs. Its
+  /// requests should wait instead of being rejected.
+  virtual bool is_about_to_lead() const = 0;
   /// Names the target while leadership is being transferred.
   virtual LeaderHint get_leader_hint() const = 0;
   virtual ReplicaStatus get_status() const = 0;
@@ -269,6 +272,9 @@ struct ReplicaHostOptions {
   /// A leader sends at once only to the followers that a majority needs, and to the others if those
   /// take this long. Zero sends to all at once. See journal/design/deferred-follower.md.
   Duration hedge_delay = std::chrono::milliseconds(10);
+  /// A replica starts this many takeovers in quick succession, and then one per failure_timeout.
+  /// With zero, it starts none.
+  uint32_t max_takeover_burst = 4;
   /// The longest that an idle WAL waits for more records, while they usually come.
   Duration max_commit_delay = std::chrono::microseconds(500);
   /// A client's timestamp is rejected if it is this far ahead of the local clock.

@@ -7,6 +7,7 @@
 
 #include "io/resource_errors.h"
 #include "protocol/cluster_admin_methods.h"
+#include "support/harness/random_stalls.h"
 
 namespace nyala::simulation {
 namespace {
@@ -190,6 +191,8 @@ void FaultInjector::inject_fault(FaultKind kind) {
       const std::string host_name = draw_host_name();
       return pause_machine(host_name, draw_fault_duration());
     }
+    case FaultKind::kStalls:
+      return stall_servers();
     case FaultKind::kSlowExecutor: {
       SimulatedMachine& machine = draw_node().get_machine();
       machine.set_executor_delay(draw_duration(random_, 300ms));
@@ -265,6 +268,17 @@ void FaultInjector::inject_network_fault(FaultKind kind) {
 }
 
 // It is always the same server, because it takes seconds until its peers take its leaderships.
+void FaultInjector::stall_servers() {
+  const double stalled_fraction = draw_element(random_, {0.03, 0.1, 0.25});
+  std::list<RandomStalls> stalls;
+  for (SimulatedNode& node : cluster_.get_tservers()) {
+    stalls.emplace_back(simulation_, node.get_machine(), stalled_fraction);
+  }
+  // They last long enough to overlap with the next faults.
+  schedule_undo(draw_duration(random_, 2s),
+                [stalls = std::move(stalls)]() mutable { stalls.clear(); });
+}
+
 void FaultInjector::slow_down_server() {
   const SimulatedNode& node = *fault_targets_.front().node;
   const Duration delay = 20ms + draw_duration(random_, 60ms);

@@ -59,6 +59,7 @@ class FaultInjector {
   void schedule_fault();
   void inject_fault(FaultKind kind);
   void inject_network_fault(FaultKind kind);
+  void stall_servers();
   void slow_down_server();
   void isolate_from_peers();
   void depose_leader();

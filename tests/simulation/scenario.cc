@@ -169,6 +169,7 @@ std::string_view format_as(FaultKind kind) {
       "power_loss_of_all_machines",
       "graceful_restart",
       "pause",
+      "stalls",
       "slow_executor",
       "slow_server",
       "isolation",

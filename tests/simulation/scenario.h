@@ -26,6 +26,7 @@ enum class FaultKind : uint8_t {
   kPowerLossOfAllMachines,
   kGracefulRestart,
   kPause,
+  kStalls,
   kSlowExecutor,
   kSlowServer,
   kIsolation,

@@ -71,7 +71,9 @@ RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* exclu
     const bool is_skipped = attempt_count < replica_count
                                 ? context_.servers.is_avoided(candidate)
                                 : context_.servers.is_unresponsive(candidate);
-    if (&candidate != excluded && !is_skipped) return candidate;
+    if (&candidate != excluded && !is_skipped && !context_.router.is_bypassed(tablet, candidate)) {
+      return candidate;
+    }
   }
   return *tablet.replicas[first_index % replica_count];
 }
@@ -312,7 +314,39 @@ void FanOut::schedule_retry(uint32_t position, Duration delay) {
   });
 }
 
+Result<void> FanOut::leave_silent_servers() {
+  if (options_.routing == Routing::kFixedServer) return {};
+  std::vector<uint32_t> positions;
+  for (const auto& [call_id, call] : calls_) {
+    if (!context_.servers.is_silent(*call.server)) continue;
+    for (const uint32_t position : call.positions) {
+      TabletProgress& progress = progress_[position];
+      const RemoteTablet& tablet = *tablets_.tablets[position];
+      if (progress.is_served || progress.call_id != call_id ||
+          !context_.router.is_bypassed(tablet, *call.server)) {
+        continue;
+      }
+      if (options_.routing == Routing::kLeaderOnce) {
+        context_.statistics.hedged_tablet_count += call.positions.size();
+        return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} no longer leads tablet {}",
+                          call.server->address, tablet.id);
+      }
+      if (has_pending_call(*tablet.leader, position)) continue;
+      // The next attempt starts at the leader.
+      progress.attempt_count = 0;
+      positions.push_back(position);
+    }
+  }
+  context_.statistics.hedged_tablet_count += positions.size();
+  std::ranges::sort(positions);
+  if (!positions.empty()) send_calls(positions);
+  return {};
+}
+
 void FanOut::check_calls() {
+  if (Result<void> result = leave_silent_servers(); !result) {
+    return finish_fan_out(std::move(result));
+  }
   const MonotonicTime now = context_.scheduler.get_time();
   const Duration min_latency = median_latency_
                                    ? std::min(get_slow_latency(), ServerPool::kCheckDelay)
@@ -349,8 +383,11 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
   RemoteServer& server = *call.server;
   if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
   const bool is_unresponsive = context_.servers.is_unresponsive(server);
-  if (!is_unresponsive && !(is_call_slow(call, now) && context_.servers.has_hedge_budget()))
+  // The followers of a silent leader would only wait for it.
+  if (!is_unresponsive && !(is_call_slow(call, now) && context_.servers.has_hedge_budget() &&
+                            !context_.servers.is_silent(server))) {
     return {};
+  }
   if (options_.routing == Routing::kLeaderOnce) {
     context_.servers.record_hedge(server);
     context_.servers.record_slowness(server);

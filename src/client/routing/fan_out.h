@@ -145,6 +145,8 @@ class FanOut {
   Result<void> handle_failure(uint32_t position, const Call& call, const TabletError& failure);
   void schedule_retry(uint32_t position, Duration delay);
   void follow_split(uint32_t position);
+  /// Reissues the tablets whose calls wait for a silent server that does not lead them.
+  Result<void> leave_silent_servers();
   void check_calls();
   /// Requires median_latency_.
   Duration get_slow_latency() const;

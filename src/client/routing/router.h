@@ -10,6 +10,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "client/operation.h"
@@ -122,7 +123,9 @@ Error make_deletion_error(const RemoteTablet& tablet);
 class Router {
  public:
   Router(Scheduler& scheduler, ServerPool& servers, MasterClient& master)
-      : scheduler_(scheduler), servers_(servers), master_(master) {}
+      : scheduler_(scheduler), servers_(servers), master_(master) {
+    servers.set_silence_handler(std::bind_front(&Router::handle_silence, this));
+  }
 
   void set_cluster_pin(std::shared_ptr<ClusterPin> pin) { cluster_pin_ = std::move(pin); }
   /// Rejects a table of another cluster. Pins a client without a cluster to that of `table`.
@@ -162,6 +165,11 @@ class Router {
   /// Asks the other replicas whether they have replaced the unresponsive leader. Rate-limited and
   /// batched.
   void probe_leader(RemoteTablet& tablet);
+  /// True if `server` is silent and another replica leads `tablet`, so that its requests must move.
+  /// The scheduler's tickers run whenever that may have become true.
+  bool is_bypassed(const RemoteTablet& tablet, const RemoteServer& server) const {
+    return tablet.leader != &server && servers_.is_silent(server);
+  }
   /// Requires distinct `addresses`, whose servers then also relay for each other.
   void assign_replicas(RemoteTablet& tablet, const std::vector<Address>& addresses);
   void set_leader(RemoteTablet& tablet, RemoteServer& server);
@@ -184,6 +192,10 @@ class Router {
   void send_probe(RemoteServer& server, TabletMap tablets);
   void handle_probe_response(RemoteServer& server, const TabletMap& tablets,
                              const Result<SharedBytes>& bytes);
+  /// Asks the followers to take over all known tablets that `leader` leads.
+  void handle_silence(RemoteServer& leader);
+  void request_takeover(RemoteServer& leader, RemoteServer& follower,
+                        std::vector<std::shared_ptr<RemoteTablet>> tablets);
 
   Scheduler& scheduler_;
   ServerPool& servers_;
@@ -196,6 +208,8 @@ class Router {
   uint64_t removal_count_ = 0;
   std::vector<std::shared_ptr<RemoteTablet>> tablets_to_probe_;
   TabletMap tablets_to_search_;
+  /// The RemoteServer::index of the leader and of the follower of each unanswered request.
+  std::set<std::pair<size_t, size_t>> pending_takeovers_;
   MonotonicTime next_discovery_time_;
   Lifetime lifetime_;
 };

@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "client/shared/shared_protocol.h"
+#include "common/version_gate.h"
 #include "protocol/admission_protocol.h"
 #include "protocol/query_protocol.h"
 #include "protocol/scan_batch_protocol.h"
 #include "protocol/transaction_protocol.h"
+#include "replication/takeover/takeover_protocol.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -19,6 +21,7 @@ constexpr Duration kMaxIdleDuration = 10s;
 /// The idle duration of a stalled server, and the time for which its report holds.
 constexpr Duration kStallDuration = 1s;
 constexpr Duration kConditionPollInterval = 250ms;
+constexpr Duration kMaxRecentResponseAge = 3ms;
 constexpr size_t kServersPerAvoidedServer = 3;
 
 bool is_read_method(RpcMethod method) {
@@ -30,7 +33,8 @@ bool is_read_method(RpcMethod method) {
 
 ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
                        CircuitBreakerTable* avoidance_table)
-    : scheduler_(scheduler),
+    : version_gate_(environment.get_version_gate()),
+      scheduler_(scheduler),
       clock_(clock),
       circuit_breaker_table_(avoidance_table),
       shared_client_(kSharedClientAddress, SIZE_MAX, scheduler),
@@ -76,10 +80,19 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
     server.has_received_read = true;
     poll_conditions();
   }
+  std::unique_ptr<SilenceDetector::TrackedCall> tracked_call;
+  if (silence_detector_ && &server != &shared_client_ &&
+      version_gate_.is_feature_enabled(kTakeoverFeature)) {
+    tracked_call =
+        std::make_unique<SilenceDetector::TrackedCall>(*silence_detector_, server.index, method);
+  }
   return rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
       [this, &server, method, fence, disconnect_count = server.disconnect_count,
+       tracked_call = std::move(tracked_call),
        on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
+        if (tracked_call && response) tracked_call->record_response();
+        tracked_call.reset();
         // The denial of a single method leaves the connection open.
         if (!response && response.error().code == ErrorCode::kPermissionDenied &&
             server.disconnect_count != disconnect_count && check_denial_) {
@@ -114,6 +127,16 @@ RpcCallId ServerPool::forward_call(RemoteServer& server, RpcMethod method, std::
         on_response(std::move(response));
       },
       fence);
+}
+
+void ServerPool::set_silence_handler(std::function<void(RemoteServer&)> on_silence) {
+  silence_detector_.emplace(
+      scheduler_, [this](size_t index) { send_ping(servers_[index]); },
+      [this, on_silence = std::move(on_silence)](size_t index) { on_silence(servers_[index]); });
+}
+
+bool ServerPool::has_recent_response(const RemoteServer& server) const {
+  return scheduler_.get_time() - server.last_response_time < kMaxRecentResponseAge;
 }
 
 void ServerPool::poll_conditions() {

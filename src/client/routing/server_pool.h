@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "client/routing/server_circuit_breaker.h"
+#include "client/routing/silence_detector.h"
 #include "client/scheduler.h"
 #include "client/snapshot/cluster_clock.h"
 #include "io/rpc.h"
@@ -121,8 +122,13 @@ class ServerPool {
   void check_server(RemoteServer& server);
   /// Returns what the server's last ping has shown. A stall expires unless a ping confirms it.
   ServerCondition get_condition(const RemoteServer& server) const;
-  bool has_recent_response(const RemoteServer& server) const {
-    return scheduler_.get_time() - server.last_response_time < kCheckDelay;
+  /// True if a ping could show no more than the server's last response does.
+  bool has_recent_response(const RemoteServer& server) const;
+  /// From now on, a SilenceDetector watches the calls of send_call, if the cluster has takeovers.
+  void set_silence_handler(std::function<void(RemoteServer&)> on_silence);
+  /// See SilenceDetector. It ends with the next response.
+  bool is_silent(const RemoteServer& server) const {
+    return silence_detector_ && silence_detector_->is_silent(server.index);
   }
   /// The time for which a ping has been unanswered without any other response. It is at least
   /// 1 s for a stalled server, whose requests must move as if it were silent.
@@ -155,6 +161,7 @@ class ServerPool {
   /// Periodically pings the servers that get reads, and those that are avoided as slow.
   void poll_conditions();
 
+  const VersionGate& version_gate_;
   Scheduler& scheduler_;
   ClusterClock& clock_;
   CircuitBreakerTable* const circuit_breaker_table_;
@@ -172,6 +179,7 @@ class ServerPool {
   std::optional<MonotonicTime> last_poll_time_;
   std::function<void()> check_denial_;
   bool is_denied_by_masters_ = false;
+  std::optional<SilenceDetector> silence_detector_;
   RpcClient rpc_client_;
 };
 

@@ -25,6 +25,7 @@ constexpr Duration kHealthyCallTimeout = 250ms;
 constexpr int kTimeoutLatencyFactor = 6;
 constexpr Duration kIsolatedCallTimeout = 5s;
 constexpr Duration kIsolationDuration = 2s;
+constexpr Duration kRedirectInterval = 100ms;
 constexpr int kFlushesPerLatency = 4;
 constexpr Duration kMaxFlushInterval = 4ms;
 /// A shorter delay would cost more in timer system calls than it saves.
@@ -741,6 +742,13 @@ void WritePipeline::send_writes(RemoteServer& server, const WriteList& list, boo
     for (size_t size_bytes = 0; index < writes.size() && size_bytes < kMaxRequestBytes; ++index) {
       PendingWrite& write = *writes[index];
       if (write.state != WriteState::kQueued) continue;
+      if (write.tablet->leader != &server &&
+          (get_queue(write).is_leader_known || context_.servers.is_silent(server))) {
+        // The leader has changed while the write waited for its flush.
+        get_queue(write).is_leader_known = true;
+        retry_write(write, 0s);
+        continue;
+      }
       write.call_id = last_call_id_ + 1;
       call.list.add_write(write);
       write.state = clock ? WriteState::kInFlight : WriteState::kFetchingClock;
@@ -908,9 +916,16 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   }
   const MonotonicTime now = context_.scheduler.get_time();
   if (code == ErrorCode::kTimedOut) tablet.isolation_end_time = now + kIsolationDuration;
-  const WriteQueue& queue = get_queue(write);
+  WriteQueue& queue = get_queue(write);
+  const bool is_redirected =
+      (code == ErrorCode::kNotLeader || code == ErrorCode::kOutcomeUnknown) &&
+      (tablet.leader != &server || !failure.leader_address.empty());
   context_.router.handle_failure(tablet, server, failure,
                                  queue.failure_count > 0 ? now - queue.first_failure_time : 0s);
+  if (is_redirected && queue.failure_count == 0 && now >= queue.next_redirect_time) {
+    queue.is_leader_known = true;
+    queue.next_redirect_time = now + kRedirectInterval;
+  }
   write.submission->last_transient_error = failure.error;
   retry_write(write, tablet.leader == &server ? failure.retry_delay : 0s);
 }
@@ -922,12 +937,13 @@ void WritePipeline::check_calls() {
   for (const auto& [call_id, call] : calls_) {
     RemoteServer& server = *call.server;
     if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
-    if (!context_.servers.may_have_lost_leaderships(server)) continue;
+    const bool is_overdue = context_.servers.may_have_lost_leaderships(server);
+    if (!is_overdue && !context_.servers.is_silent(server)) continue;
     for (PendingWrite* const pointer : call.list.writes) {
       PendingWrite& write = *pointer;
       if (!is_in_call(write, call_id)) continue;
       if (write.tablet->leader == &server && !write.tablet->is_deleted) {
-        context_.router.probe_leader(*write.tablet);
+        if (is_overdue) context_.router.probe_leader(*write.tablet);
       } else if (!write.tablet->is_deleted || context_.servers.is_unresponsive(server)) {
         get_queue(write).is_leader_known = true;
         handle_failure(write, server,

@@ -41,10 +41,12 @@ struct WriteQueue {
   /// An attempt of the current round has failed.
   bool has_failed = false;
   bool is_retry_scheduled = false;
-  /// A probe has found the leader, so the next round need not test it with the first write alone.
+  /// A server has named the leader, so the next round need not test it with the first write alone.
   bool is_leader_known = false;
   MonotonicTime first_failure_time;
   MonotonicTime retry_time;
+  /// Until then, no hint sets is_leader_known, because stale hints can form a cycle.
+  MonotonicTime next_redirect_time;
 };
 
 /// Writes, and the submissions that keep them alive even after they have finished.

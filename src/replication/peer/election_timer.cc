@@ -16,16 +16,20 @@ ElectionTimer::ElectionTimer(HostContext& context, TabletId tablet_id, const Raf
                              std::function<void()> on_timeout)
     : context_(context), tablet_id_(tablet_id), group_(group), on_timeout_(std::move(on_timeout)) {}
 
-size_t ElectionTimer::compute_rank() const {
+bool ElectionTimer::is_preceded_by(ServerId voter) const {
   const Configuration& configuration = group_.get_configuration();
   const auto get_order = [&](ServerId server_id) {
     const uint64_t hash = Random(server_id.value ^ (tablet_id_.value << 20)).draw_uint64();
     return std::tuple(context_.transport->get_condition(server_id),
                       server_id != configuration.preferred_leader, hash);
   };
-  return std::ranges::count_if(configuration.members, [&](const Member& member) {
+  return get_order(voter) < get_order(context_.options.server_id);
+}
+
+size_t ElectionTimer::compute_rank() const {
+  return std::ranges::count_if(group_.get_configuration().members, [&](const Member& member) {
     return member.is_voter && context_.transport->is_peer_up(member.server_id) &&
-           get_order(member.server_id) < get_order(context_.options.server_id);
+           is_preceded_by(member.server_id);
   });
 }
 
@@ -47,6 +51,12 @@ void ElectionTimer::schedule_election(ElectionTrigger trigger) {
     case ElectionTrigger::kVoteGranted:
       earliest_time_ = std::max(earliest_time_, now + 2 * get_rank_interval());
       return start_timer(timer_ ? deadline_ : now);
+    case ElectionTrigger::kDeposed:
+      earliest_time_ = std::max(earliest_time_, now + get_rank_interval() / 2);
+      return start_timer(timer_ ? deadline_ : now);
+    case ElectionTrigger::kSplitVote:
+      earliest_time_ = {};
+      return start_timer(now);
     case ElectionTrigger::kCandidateStale:
       return start_timer(now);
   }

@@ -24,10 +24,11 @@ class ElectionTimer {
     if (timer_ && group_.get_leader_id()) cancel_timer();
   }
 
-  /// Returns the number of voters that are up and precede this one.
-  size_t compute_rank() const;
+  bool is_preceded_by(ServerId voter) const;
 
  private:
+  /// Returns the number of voters that are up and precede this one.
+  size_t compute_rank() const;
   /// The interval between the campaigns of successive ranks.
   Duration get_rank_interval() const { return context_.options.failure_timeout / 20; }
   void start_timer(MonotonicTime deadline);

@@ -181,15 +181,15 @@ TEST(FailureDetection, idle_duration_elects_successors_after_the_failure_timeout
   }
 }
 
-TEST(FailureDetection, leadership_returns_gradually_after_a_restart) {
+TEST(FailureDetection, leadership_returns_in_one_batch_after_a_restart) {
   BalancedHosts cluster;
   cluster.get_host(0).machine->cut_power();
   cluster.write_all_groups();
   check_ok(cluster.start_host(cluster.get_host(0)));
+  ASSERT_FALSE(cluster.wait_until([&] { return cluster.count_leaderships(0) > 0; }, 1750ms));
   ASSERT_TRUE(cluster.wait_until([&] { return cluster.count_leaderships(0) > 0; }));
   cluster.get_simulation().run_for(100ms);
-  EXPECT_LE(cluster.count_leaderships(0), 2);
-  EXPECT_TRUE(cluster.wait_until([&] { return cluster.is_balanced(); }));
+  EXPECT_TRUE(cluster.is_balanced());
 }
 
 TEST(FailureDetection, idle_hosts_send_only_pings_and_write_nothing) {

@@ -48,6 +48,10 @@ enum FrameFlag : uint8_t {
 };
 
 enum ExtraFrameFlag : uint8_t { kWalReserveLow = 1, kMasterContact = 2 };
+/// The other bits of the extra flags. Release 0.6.0 ignores them, and sends zeros.
+constexpr int kLeaderLoadShift = 2;
+constexpr int kLeaderLoadMask = 3;
+constexpr int kPausePercentShift = 4;
 
 /// Rounds up, since zero means unknown.
 uint16_t encode_delay(Duration delay) {
@@ -73,11 +77,11 @@ void log_condition(const SlowServerDetector& detector) {
   constexpr std::array kDescriptions{"no longer", "lastingly", "stalled, and far"};
   spdlog::warn(
       "this server is {} slower than its peers: round_trip_ms={} wal_write_ms={} worker_wait_ms={} "
-      "(typical/recurring/current)",
+      "(typical/recurring/current) pause_percent={}",
       kDescriptions[std::to_underlying(detector.get_condition())],
       format_delays(detector.get_delays(kNetworkResource)),
       format_delays(detector.get_delays(kWalResource)),
-      format_delays(detector.get_delays(kWorkerResource)));
+      format_delays(detector.get_delays(kWorkerResource)), detector.get_pause_percent());
 }
 
 }  // namespace
@@ -228,8 +232,11 @@ void PeerTransport::send_frame(Peer& peer) {
           health_.is_congested * kCongested | is_ping * kPing |
           clock_.is_synchronized() * kClockSynchronized),
       .write_pressure_percent = health_.write_pressure_percent,
-      .extra_flags = static_cast<uint8_t>(health_.is_wal_reserve_low * kWalReserveLow |
-                                          health_.has_master_contact * kMasterContact),
+      .extra_flags =
+          static_cast<uint8_t>(health_.is_wal_reserve_low * kWalReserveLow |
+                               health_.has_master_contact * kMasterContact |
+                               std::to_underlying(health_.leader_load) << kLeaderLoadShift |
+                               slow_detector_.get_pause_percent() << kPausePercentShift),
       .free_disk_mib = static_cast<uint32_t>(
           std::min<uint64_t>(get_free_disk_bytes(options_.server_id) >> 20, UINT32_MAX)),
       .round_trip = {encode_delay(peer.outgoing_round_trip.mean),
@@ -372,12 +379,16 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.is_outbound_alive = (header.flags & kReceivesFromTarget) != 0;
   peer.wants_pings = (header.flags & kWantsPings) != 0;
   const bool was_disk_full = peer.health.is_disk_full;
-  peer.health = {.is_disk_hung = (header.flags & kDiskHung) != 0,
-                 .is_disk_full = (header.flags & kDiskFull) != 0,
-                 .is_congested = (header.flags & kCongested) != 0,
-                 .write_pressure_percent = header.write_pressure_percent,
-                 .is_wal_reserve_low = (header.extra_flags & kWalReserveLow) != 0,
-                 .has_master_contact = (header.extra_flags & kMasterContact) != 0};
+  peer.health = {
+      .is_disk_hung = (header.flags & kDiskHung) != 0,
+      .is_disk_full = (header.flags & kDiskFull) != 0,
+      .is_congested = (header.flags & kCongested) != 0,
+      .write_pressure_percent = header.write_pressure_percent,
+      .is_wal_reserve_low = (header.extra_flags & kWalReserveLow) != 0,
+      .has_master_contact = (header.extra_flags & kMasterContact) != 0,
+      .leader_load = std::min(
+          static_cast<LeaderLoad>(header.extra_flags >> kLeaderLoadShift & kLeaderLoadMask),
+          LeaderLoad::kExcessive)};
   peer.free_disk_bytes = uint64_t{header.free_disk_mib} << 20;
   peer.reported_round_trip = {decode_delay(header.round_trip.usual),
                               decode_delay(header.round_trip.peak)};
@@ -385,6 +396,7 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   if (slow_detector_.is_long_round_trip(peer.reported_round_trip.peak))
     peer.suspect_tick_count = DelayHistory::kTickCount;
   peer.timing.server_id = peer.server_id;
+  peer.timing.pause_percent = header.extra_flags >> kPausePercentShift;
   peer.timing.condition = std::min(header.condition, ServerCondition::kStalled);
   for (size_t resource = 0; resource < kResourceCount; ++resource) {
     const EncodedDelays& delays = header.references[resource];
@@ -393,8 +405,10 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   peer.wal_position = std::max(peer.wal_position, WalPosition{header.wal_position});
 
   clock_.observe_timestamp({header.timestamp});
+  const ClockReading now = clock_.read_clocks();
+  peer.receive_time = now.monotonic_time;
   // The later parts repeat the sample of the first, and their delay says nothing about the peer.
-  if (header.part_offset == 0) observe_clock_sample(peer, header);
+  if (header.part_offset == 0) observe_clock_sample(peer, header, now);
   if (is_new_session) std::string().swap(peer.received_body);
   if (!was_inbound_alive || !peer.is_outbound_alive) open_frame(peer);
   const bool was_up = peer.is_up;
@@ -410,8 +424,8 @@ bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
   return true;
 }
 
-void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header) {
-  const ClockReading now = clock_.read_clocks();
+void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header,
+                                         const ClockReading& now) {
   const bool had_offset = peer.clock.get_offset().has_value();
   const std::optional<Duration> max_delay =
       peer.clock.observe_sample(header.clock_sample, now, boot_id_);
@@ -477,6 +491,7 @@ void PeerTransport::handle_tick(bool is_copying) {
   const WorkerSample workers =
       worker_probe_.handle_tick(elapsed_time, std::max(elapsed_time - tick_period, Duration()),
                                 get_own_condition() == ServerCondition::kSlow);
+  is_saturated_ = workers.loop_load.is_saturated;
   for (auto& [server_id, peer] : peers_) {
     if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0)
       peer.longest_idle_duration = 0;

@@ -23,6 +23,9 @@ inline constexpr size_t kTicksPerFailureTimeout = 8;
 /// A link that is probed carries at least this many frames per tick.
 inline constexpr size_t kProbesPerTick = 8;
 
+/// How the number of a server's leaderships compares with its capacity. See LeaderBalancer.
+enum class LeaderLoad : uint8_t { kNormal, kFull, kExcessive };
+
 /// What a server says about itself in every frame.
 struct ServerHealth {
   bool is_disk_hung = false;
@@ -35,6 +38,7 @@ struct ServerHealth {
   bool is_wal_reserve_low = false;
   /// See ReplicaHost::record_master_contact.
   bool has_master_contact = false;
+  LeaderLoad leader_load = LeaderLoad::kNormal;
 
   bool operator==(const ServerHealth&) const = default;
 };
@@ -81,6 +85,19 @@ class PeerTransport {
   /// Returns the lower quartile of the links' mean round trips in the last tick, or zero. A queue
   /// on this server's own link raises them all.
   Duration get_own_round_trip() const;
+
+  /// These three require a known peer. The round trip is zero without a recent sample.
+  Duration get_typical_round_trip(ServerId server_id) const {
+    return find_peer(server_id)->timing.link.reference.typical;
+  }
+  MonotonicTime get_receive_time(ServerId server_id) const {
+    return find_peer(server_id)->receive_time;
+  }
+  LeaderLoad get_leader_load(ServerId server_id) const {
+    return find_peer(server_id)->health.leader_load;
+  }
+  /// See LoopLoad::is_saturated.
+  bool is_saturated() const { return is_saturated_; }
 
   bool is_peer_up(ServerId server_id) const;
   /// False while the peer is congested or has not received enough of what was sent.
@@ -146,6 +163,8 @@ class PeerTransport {
     TickDelay outgoing_round_trip;
     LinkHistory round_trip_history;
     MonotonicTime send_time;
+    /// Of the last frame or part.
+    MonotonicTime receive_time;
     /// The longest interval between two frames to the peer, in this tick and in the previous one.
     std::array<Duration, 2> send_intervals{};
 
@@ -190,7 +209,7 @@ class PeerTransport {
   bool admit_disk_generation(Peer& peer, uint64_t disk_generation, std::string_view address);
   /// Returns false for a frame of an earlier session.
   bool accept_header(Peer& peer, const FrameHeader& header);
-  void observe_clock_sample(Peer& peer, const FrameHeader& header);
+  void observe_clock_sample(Peer& peer, const FrameHeader& header, const ClockReading& now);
   void handle_disconnect(const Address& address);
   void update_peer_state(Peer& peer);
   void update_clock_reference();
@@ -215,6 +234,7 @@ class PeerTransport {
   MonotonicTime start_time_;
   MonotonicTime last_tick_time_;
   ServerHealth health_;
+  bool is_saturated_ = false;
   size_t full_peer_count_ = 0;
   WorkerProbe worker_probe_;
   SlowServerDetector slow_detector_;

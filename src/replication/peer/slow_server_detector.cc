@@ -38,6 +38,12 @@ constexpr size_t kContinuousTickCount = 12;
 constexpr size_t kCurrentSampleCount = 3;
 /// An idle link has a sample in every second tick.
 constexpr size_t kCurrentTickCount = 2 * kCurrentSampleCount;
+/// A delay of this part of the failure timeout counts as a pause.
+constexpr int kPauseDivisor = 100;
+/// Where every server has some long pauses, their peaks are alike, and only their frequency
+/// differs. It is an outlier from this multiple of the median, plus the margin.
+constexpr int kPausePercentFactor = 3;
+constexpr int kPausePercentMargin = 5;
 /// With fewer servers, it is unknown which end of a link is slow.
 constexpr size_t kMinComparedCount = 3;
 
@@ -189,8 +195,12 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
                 wal_history_.add_tick(write_delay, subtract_load(write_delay, wal_load)),
                 worker_history_.add_tick({workers.delay, workers.delay},
                                          {workers.unexplained_delay, workers.unexplained_delay})};
-  const double tolerance = is_slow_ ? kRecoveryTolerance : 1;
-  bool has_outlier = false;
+  // After a whole window without an outlier, the fault has ended, and noise must not prolong it.
+  const double tolerance =
+      is_slow_ && normal_tick_count_ < kTypicalTickCount ? kRecoveryTolerance : 1;
+  paused_ticks_ <<= 1;
+  paused_ticks_[0] = workers.unexplained_delay >= failure_timeout_ / kPauseDivisor;
+  bool has_outlier = paused_ticks_[0] && has_frequent_pauses(peers);
   bool has_stall = false;
   for (const ServerResource resource : {kNetworkResource, kWalResource, kWorkerResource}) {
     const DelaySummary& own = summaries_[resource];
@@ -216,6 +226,20 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
   is_stalled_ = has_stall && count_preceding_peers(peers, kStalled, is_stalled_) <
                                  get_max_server_count(kStalled, peers.size() + 1);
   update_slowness(peers, has_outlier);
+}
+
+uint8_t SlowServerDetector::get_pause_percent() const {
+  return static_cast<uint8_t>(
+      std::min<size_t>(100 * paused_ticks_.count() / paused_ticks_.size(), kMaxPausePercent));
+}
+
+bool SlowServerDetector::has_frequent_pauses(std::span<const PeerTiming> peers) const {
+  std::vector<int> percents{get_pause_percent()};
+  for (const PeerTiming& peer : peers) percents.push_back(peer.pause_percent);
+  if (percents.size() < kMinComparedCount) return false;
+  const auto median = percents.begin() + std::ssize(percents) / 2;
+  std::ranges::nth_element(percents, median);
+  return get_pause_percent() >= kPausePercentFactor * *median + kPausePercentMargin;
 }
 
 bool SlowServerDetector::is_long_round_trip(Duration round_trip) const {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <span>
 
 #include "common/ids.h"
@@ -106,6 +107,8 @@ struct PeerTiming {
   /// What the peer says about itself.
   std::array<ReferenceDelays, kResourceCount> references;
   ServerCondition condition = ServerCondition::kNormal;
+  /// See SlowServerDetector::get_pause_percent.
+  uint8_t pause_percent = 0;
 };
 
 /// What WorkerProbe has measured in one tick.
@@ -125,6 +128,8 @@ class SlowServerDetector {
   static constexpr size_t kMinRecoveryTickCount = 48;
   static constexpr size_t kMaxRecoveryTickCount = 64 * kMinRecoveryTickCount;
 
+  static constexpr uint8_t kMaxPausePercent = 15;
+
   /// The margins of the outlier limits are proportional to `failure_timeout`.
   SlowServerDetector(ServerId server_id, Duration failure_timeout)
       : server_id_(server_id), failure_timeout_(failure_timeout) {}
@@ -134,6 +139,9 @@ class SlowServerDetector {
 
   ServerCondition get_condition() const;
   const DelaySummary& get_delays(ServerResource resource) const { return summaries_[resource]; }
+  /// Returns the part of the last 128 ticks that met a pause of this server, up to
+  /// kMaxPausePercent. It estimates the part of the time in which the server does not run.
+  uint8_t get_pause_percent() const;
   /// True if the recurrence of `round_trip` would be an outlier.
   bool is_long_round_trip(Duration round_trip) const;
 
@@ -141,6 +149,8 @@ class SlowServerDetector {
   /// Counts the peers with at least `condition` that take precedence over this server.
   size_t count_preceding_peers(std::span<const PeerTiming> peers, ServerCondition condition,
                                bool has_condition) const;
+  /// True if this server is paused far more often than the median of itself and `peers`.
+  bool has_frequent_pauses(std::span<const PeerTiming> peers) const;
   void update_slowness(std::span<const PeerTiming> peers, bool has_outlier);
 
   const ServerId server_id_;
@@ -150,6 +160,8 @@ class SlowServerDetector {
   DelayHistory worker_history_;
   std::array<DelaySummary, kResourceCount> summaries_;
   Duration reference_round_trip_peak_{};
+  /// The latest is first.
+  std::bitset<128> paused_ticks_;
   bool is_stalled_ = false;
   bool is_slow_ = false;
   size_t normal_tick_count_ = 0;

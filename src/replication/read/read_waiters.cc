@@ -95,7 +95,7 @@ bool ReadWaiters::request_closure(Waiter& waiter) {
   if (waiter.request == nullptr || waiter.request->needs_confirmation) {
     return reject_waiter(waiter, ErrorCode::kNotLeader);
   }
-  if (!group_.get_leader_id() || applier_.is_replaying()) {
+  if ((!group_.get_leader_id() && !replica_.is_about_to_lead()) || applier_.is_replaying()) {
     return reject_waiter(waiter, ErrorCode::kReplicaLagging);
   }
   waiter.stage = Stage::kAwaitingLeader;
@@ -186,8 +186,9 @@ void ReadWaiters::handle_message(ServerId sender, const RaftMessage& message) {
 
 void ReadWaiters::handle_tick() {
   if (group_.is_leader()) return;
+  const bool has_no_leader = !group_.get_leader_id() && !replica_.is_about_to_lead();
   std::erase_if(waiters_, [&](const Waiter& waiter) {
-    return context_.tick_count - waiter.start_tick > kMaxFollowerWaitTicks &&
+    return (has_no_leader || context_.tick_count - waiter.start_tick > kMaxFollowerWaitTicks) &&
            reject_waiter(waiter, ErrorCode::kReplicaLagging);
   });
 }

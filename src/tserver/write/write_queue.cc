@@ -5,6 +5,7 @@ namespace {
 
 /// A smaller write compresses poorly, and is validated in about the time of a hand-off.
 constexpr size_t kMinPreparedBytes = 8 << 10;
+constexpr Duration kElectionPollInterval = std::chrono::microseconds(500);
 
 }  // namespace
 
@@ -35,13 +36,17 @@ void WriteQueue::fetch_timestamp(ReceivedWrite& write) {
   if (write.is_staging()) return on_fetched({});
   timestamps_.admit_write(
       std::visit([](const auto& request) { return request.issued; }, write.request),
-      [this, &write] { return !leads_any_tablet(write); }, std::move(on_fetched));
+      [this, &write] {
+        return !has_replica(write, &Replica::is_leader) &&
+               !has_replica(write, &Replica::is_about_to_lead);
+      },
+      std::move(on_fetched));
 }
 
-bool WriteQueue::leads_any_tablet(const ReceivedWrite& write) const {
+bool WriteQueue::has_replica(const ReceivedWrite& write, bool (Replica::*predicate)() const) const {
   for (size_t index = 0; index < write.get_command_count(); ++index) {
     const Tablet* tablet = registry_.find_tablet(write.get_tablet_id(index));
-    if (tablet != nullptr && tablet->get_replica().is_leader()) return true;
+    if (tablet != nullptr && (tablet->get_replica().*predicate)()) return true;
   }
   return false;
 }
@@ -69,7 +74,11 @@ void WriteQueue::release_ready_writes() {
   EventLoop& loop = environment_.get_loop();
   while (!writes_.empty() && writes_.front().pending_payload_count == 0 &&
          writes_.front().fetch_result.has_value() && !is_timer_running_) {
-    const Duration delay = writes_.front().admission_time - loop.get_monotonic_time();
+    Duration delay = writes_.front().admission_time - loop.get_monotonic_time();
+    // A rejection would cost the client more time than the rest of the election does.
+    if (delay <= Duration::zero() && has_replica(writes_.front(), &Replica::is_about_to_lead)) {
+      delay = kElectionPollInterval;
+    }
     if (delay > Duration::zero()) {
       is_timer_running_ = true;
       loop.start_timer(delay, [this] {

@@ -26,7 +26,8 @@ class WriteQueue {
  private:
   void prepare_large_payloads(ReceivedWrite& write);
   void fetch_timestamp(ReceivedWrite& write);
-  bool leads_any_tablet(const ReceivedWrite& write) const;
+  /// True if `predicate` holds for the replica of one of the write's tablets.
+  bool has_replica(const ReceivedWrite& write, bool (Replica::*predicate)() const) const;
   void release_ready_writes();
 
   Environment& environment_;

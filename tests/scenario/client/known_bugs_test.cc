@@ -54,25 +54,5 @@ TEST_F(KnownBugTest, commits_of_the_same_rows_time_out_behind_a_lossy_link) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(timeout_count, 0), "timeout_count");
 }
 
-// journal/bugs/open/unexplained-stalls.md
-TEST_F(KnownBugTest, a_server_without_cpu_time_delays_writes_by_over_a_second) {
-  start_servers(5);
-  run_traffic(2s);
-  // The delay depends on the step in which a pause meets the server, so each gets several trials.
-  Duration max_latency{};
-  for (size_t trial = 0; trial < 30 && max_latency < 1s; ++trial) {
-    SimulatedMachine& machine = cluster_->get_tservers()[trial % 5].get_machine();
-    // Each pause is below the failure timeout.
-    for (Duration delay{}; delay < 3s; delay += 630ms) {
-      get_simulation().schedule_task(delay, [&machine] { machine.set_paused(true); });
-      get_simulation().schedule_task(delay + 600ms, [&machine] { machine.set_paused(false); });
-    }
-    max_latency = run_traffic(3s).get_maximum();
-    get_simulation().run_for(1min);
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_latency, 1s), "max_latency");
-  check_counts();
-}
-
 }  // namespace
 }  // namespace nyala

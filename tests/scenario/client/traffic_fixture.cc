@@ -25,10 +25,10 @@ QueryPlan make_distributed_plan() {
 
 }  // namespace
 
-Duration Latencies::get_p99(RequestKind kind) const {
+Duration Latencies::get_percentile(RequestKind kind, size_t percent) const {
   std::vector<Duration> samples = samples_.at(kind);
   std::ranges::sort(samples);
-  return samples[samples.size() * 99 / 100];
+  return samples[samples.size() * percent / 100];
 }
 
 Duration Latencies::get_maximum() const {

@@ -16,7 +16,8 @@ class Latencies {
  public:
   void record_latency(RequestKind kind, Duration latency) { samples_[kind].push_back(latency); }
   size_t get_count(RequestKind kind) const { return samples_.at(kind).size(); }
-  Duration get_p99(RequestKind kind) const;
+  Duration get_percentile(RequestKind kind, size_t percent) const;
+  Duration get_p99(RequestKind kind) const { return get_percentile(kind, 99); }
   Duration get_maximum() const;
   std::string format_summary() const;
 

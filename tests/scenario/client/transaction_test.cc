@@ -189,6 +189,7 @@ class MinCommitTimeTest : public TransactionTest {
   static constexpr int kCommitCount = 8;
 
   MinCommitTimeTest() {
+    cluster_options_.replication.max_takeover_burst = 0;
     cluster_options_.tserver_count = 6;
     start_cluster(make_count_table(2));
     get_simulation().set_send_delay(find_leader(0).get_host_name(), 20ms, 1);

@@ -180,6 +180,8 @@ TEST_F(BalancingTest, every_change_of_the_replication_factor_keeps_the_rows_acro
 }
 
 TEST_F(BalancingTest, a_lower_replication_factor_removes_the_replica_that_is_down) {
+  // The insert then lasts until the failure is known, and the change must follow that.
+  options_.replication.max_takeover_burst = 0;
   start_cluster(1, 3);
   const TableHandle table = create_table("events", 6);
   get_tserver(0).get_machine().cut_power();

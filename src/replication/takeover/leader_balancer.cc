@@ -1,0 +1,43 @@
+#include "replication/takeover/leader_balancer.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace nyala {
+namespace {
+
+constexpr double kCapacityPerShare = 1.5;
+/// The transfers of one tick share their frames and syncs, and delay the same requests.
+constexpr size_t kMaxRequestsPerTick = 64;
+/// Most of an excess leaves sooner, for the voters that precede this server anyway.
+constexpr uint64_t kMinExcessTicks = 2 * kTicksPerFailureTimeout;
+
+size_t compute_capacity(ServerId server_id, std::span<HostedReplica* const> replicas) {
+  double even_share = 0;
+  double preferred_count = 0;
+  for (const HostedReplica* replica : replicas) {
+    const Configuration& configuration = replica->get_group().get_configuration();
+    if (!configuration.has_voter(server_id)) continue;
+    even_share += 1.0 / static_cast<double>(configuration.count_voters());
+    preferred_count += configuration.preferred_leader == server_id;
+  }
+  return std::lround(kCapacityPerShare * std::max(even_share, preferred_count)) + 1;
+}
+
+}  // namespace
+
+void LeaderBalancer::handle_tick(std::span<HostedReplica* const> replicas, bool may_request) {
+  const size_t capacity = compute_capacity(context_.options.server_id, replicas);
+  const size_t leader_count = std::ranges::count_if(replicas, &HostedReplica::is_leader);
+  size_t request_count = 0;
+  for (HostedReplica* replica : replicas) {
+    if (!may_request || request_count == kMaxRequestsPerTick) break;
+    request_count += replica->request_leadership(leader_count + request_count < capacity);
+  }
+  excess_tick_count_ = leader_count > capacity ? excess_tick_count_ + 1 : 0;
+  load_ = leader_count < capacity ? LeaderLoad::kNormal : LeaderLoad::kFull;
+  if (excess_tick_count_ >= kMinExcessTicks) load_ = LeaderLoad::kExcessive;
+  context_.excess_leader_count = load_ == LeaderLoad::kExcessive ? leader_count - capacity : 0;
+}
+
+}  // namespace nyala

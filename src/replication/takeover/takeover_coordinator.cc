@@ -1,0 +1,216 @@
+#include "replication/takeover/takeover_coordinator.h"
+
+#include <algorithm>
+
+#include "common/version_gate.h"
+
+namespace nyala {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Duration kPollInterval = 500us;
+/// The leader must be silent for two typical round trips, and this much more.
+constexpr Duration kSilenceMargin = 1ms;
+/// The leader's reply may arrive together with another voter's, above all if this server was
+/// paused, and must be read first.
+constexpr Duration kReplyMargin = 500us;
+/// Further requests get the present leaders at once.
+constexpr size_t kMaxRequestCount = 10'000;
+
+}  // namespace
+
+TakeoverCoordinator::TakeoverCoordinator(HostContext& context,
+                                         std::function<HostedReplica*(TabletId)> find_replica)
+    : context_(context),
+      find_replica_(std::move(find_replica)),
+      takeovers_(get_counter(context.environment.get_metrics(), "nyala_raft_takeovers_total",
+                             "Elections that a replica on this server started against a leader "
+                             "that a client had found silent.")) {}
+
+void TakeoverCoordinator::handle_request(const SharedBytes& encoded, RpcResponder responder) {
+  Result<TakeoverRequest> request = TakeoverRequest::decode_request(encoded.get_view());
+  if (!request) return responder.send_error(request.error());
+  if (context_.environment.get_version_gate().is_feature_enabled(kTakeoverFeature)) {
+    for (const TabletId tablet_id : request->tablet_ids) {
+      HostedReplica* replica = find_replica_(tablet_id);
+      if (replica != nullptr && replica->get_leader_hint().address == request->leader_address) {
+        start_attempt(*replica);
+      }
+    }
+  }
+  PendingRequest pending{*std::move(request), std::move(responder),
+                         context_.loop.get_monotonic_time() + get_attempt_timeout()};
+  if (requests_.size() >= kMaxRequestCount) return send_response(pending);
+  requests_.push_back(std::move(pending));
+  context_.schedule_flush();
+}
+
+void TakeoverCoordinator::start_attempt(HostedReplica& replica) {
+  const RaftGroup& group = replica.get_group();
+  if (!replica.has_leader() || group.is_leader() || group.is_unverified()) return;
+  Attempt& attempt = attempts_[replica.get_tablet_id()];
+  if (attempt.term == group.get_term() && attempt.leader_id == group.get_leader_id()) return;
+  attempt = {.leader_id = group.get_leader_id(),
+             .term = group.get_term(),
+             .start_time = context_.loop.get_monotonic_time(),
+             .bids = {Bid{}}};
+  send_queries(replica, attempt);
+  schedule_poll();
+}
+
+void TakeoverCoordinator::send_queries(const HostedReplica& replica, Attempt& attempt) {
+  const RaftGroup& group = replica.get_group();
+  const Bid bid{context_.options.server_id, group.get_voting_position(), replica.may_take_over()};
+  attempt.bids.front() = bid;
+  for (const Member& member : group.get_configuration().members) {
+    if (!member.is_voter) continue;
+    context_.transport->send_message(member.server_id, replica.get_tablet_id(),
+                                     {.kind = MessageKind::kTakeoverQuery,
+                                      .term = attempt.term,
+                                      .id = bid.last_id,
+                                      .round = bid.is_candidate});
+  }
+}
+
+void TakeoverCoordinator::handle_message(ServerId sender, HostedReplica& replica,
+                                         const RaftMessage& message) {
+  const TabletId tablet_id = replica.get_tablet_id();
+  if (message.term != replica.get_term()) return;
+  const bool is_query = message.kind == MessageKind::kTakeoverQuery;
+  if (is_query) start_attempt(replica);
+  const auto found = attempts_.find(tablet_id);
+  const bool has_attempt = found != attempts_.end() && found->second.term == message.term;
+  if (is_query && (has_attempt || replica.is_leader())) {
+    const Bid bid = has_attempt ? found->second.bids.front() : Bid{};
+    context_.transport->send_message(sender, tablet_id,
+                                     {.kind = MessageKind::kTakeoverReply,
+                                      .term = message.term,
+                                      .id = bid.last_id,
+                                      .round = bid.is_candidate});
+  }
+  if (!has_attempt) return;
+  Attempt& attempt = found->second;
+  if (sender == attempt.leader_id) {
+    attempts_.erase(found);
+    return;
+  }
+  const Bid bid{sender, message.id, message.round != 0};
+  if (const auto known = std::ranges::find(attempt.bids, sender, &Bid::server_id);
+      known != attempt.bids.end()) {
+    *known = bid;
+  } else {
+    attempt.bids.push_back(bid);
+    attempt.earliest_time = context_.loop.get_monotonic_time() + kReplyMargin;
+  }
+}
+
+void TakeoverCoordinator::schedule_poll() {
+  if (std::exchange(is_poll_scheduled_, true)) return;
+  context_.loop.start_timer(kPollInterval, [this] {
+    is_poll_scheduled_ = false;
+    poll_attempts();
+  });
+}
+
+void TakeoverCoordinator::poll_attempts() {
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  own_round_trip_ = context_.transport->get_own_round_trip();
+  for (auto entry = attempts_.begin(); entry != attempts_.end();) {
+    entry = advance_attempt(entry->first, entry->second, now) ? attempts_.erase(entry) : ++entry;
+  }
+  if (!requests_.empty()) context_.schedule_flush();
+  if (!attempts_.empty()) schedule_poll();
+}
+
+bool TakeoverCoordinator::advance_attempt(TabletId tablet_id, const Attempt& attempt,
+                                          MonotonicTime now) {
+  HostedReplica* replica = find_replica_(tablet_id);
+  if (replica == nullptr || replica->get_term() != attempt.term ||
+      replica->get_group().get_leader_id() != attempt.leader_id ||
+      now - attempt.start_time >= get_attempt_timeout()) {
+    return true;
+  }
+  const PeerTransport& transport = *context_.transport;
+  const Duration silence =
+      now - std::max(attempt.start_time, transport.get_receive_time(attempt.leader_id));
+  // The second term follows a general overload within a tick.
+  const Duration round_trip =
+      std::max(transport.get_typical_round_trip(attempt.leader_id), own_round_trip_);
+  if (now < attempt.earliest_time || silence < 2 * round_trip + kSilenceMargin ||
+      !is_best_candidate(*replica, attempt)) {
+    return false;
+  }
+  if (replica->take_over_leadership()) takeovers_.Increment();
+  return true;
+}
+
+bool TakeoverCoordinator::is_best_candidate(const HostedReplica& replica, const Attempt& attempt) {
+  const Configuration& configuration = replica.get_group().get_configuration();
+  const Bid& own_bid = attempt.bids.front();
+  if (!own_bid.is_candidate) return false;
+  size_t vote_count = 0;
+  for (const Bid& bid : attempt.bids) {
+    if (!configuration.has_voter(bid.server_id)) continue;
+    const bool is_better = bid.last_id == own_bid.last_id ? replica.is_preceded_by(bid.server_id)
+                                                          : bid.last_id > own_bid.last_id;
+    if (is_better && bid.is_candidate) return false;
+    vote_count += bid.last_id <= own_bid.last_id;
+  }
+  return 2 * vote_count > configuration.count_voters();
+}
+
+bool TakeoverCoordinator::has_outcome(TabletId tablet_id) const {
+  const HostedReplica* replica = find_replica_(tablet_id);
+  if (replica == nullptr || !replica->is_running()) return true;
+  // The client's requests travel while the votes do.
+  if (!replica->has_leader()) return static_cast<bool>(replica->get_expected_leader());
+  const auto attempt = attempts_.find(tablet_id);
+  return attempt == attempts_.end() || attempt->second.term != replica->get_term();
+}
+
+void TakeoverCoordinator::handle_flush() {
+  renew_bids();
+  answer_requests();
+}
+
+void TakeoverCoordinator::renew_bids() {
+  for (auto& [tablet_id, attempt] : attempts_) {
+    const HostedReplica* replica = find_replica_(tablet_id);
+    if (replica != nullptr && replica->get_term() == attempt.term &&
+        replica->get_group().get_voting_position() != attempt.bids.front().last_id) {
+      send_queries(*replica, attempt);
+    }
+  }
+}
+
+void TakeoverCoordinator::answer_requests() {
+  if (requests_.empty()) return;
+  const MonotonicTime now = context_.loop.get_monotonic_time();
+  requests_.remove_if([&](PendingRequest& pending) {
+    const std::vector<TabletId>& tablet_ids = pending.request.tablet_ids;
+    size_t& index = pending.awaited_index;
+    while (index < tablet_ids.size() && has_outcome(tablet_ids[index])) ++index;
+    if (index < tablet_ids.size() && now < pending.deadline) return false;
+    send_response(pending);
+    return true;
+  });
+}
+
+void TakeoverCoordinator::send_response(const PendingRequest& pending) const {
+  TakeoverResponse response;
+  for (const TabletId tablet_id : pending.request.tablet_ids) {
+    const HostedReplica* replica = find_replica_(tablet_id);
+    Address address;
+    if (replica != nullptr) {
+      address = !replica->has_leader() && replica->is_about_to_lead()
+                    ? context_.options.address
+                    : replica->get_leader_hint().address;
+    }
+    if (address == pending.request.leader_address) address.clear();
+    response.leader_addresses.push_back(std::move(address));
+  }
+  pending.responder.send_response(response.encode_response());
+}
+
+}  // namespace nyala
