@@ -4,7 +4,7 @@
 
 #include "client/context.h"
 #include "client/query.h"
-#include "client/scan/table_scanner.h"
+#include "client/scan/pollable_scanner.h"
 #include "client/snapshot/lease_thread.h"
 #include "client/write/write_rerouter.h"
 
@@ -325,13 +325,14 @@ std::unique_ptr<Scanner> BlockingClient::open_scanner(TableHandle table, ScanPla
 }
 
 Result<std::optional<ColumnBatch>> BlockingClient::read_batch(Scanner& scanner) {
-  using client_internal::TableScanner;
-  auto& table_scanner = static_cast<TableScanner&>(scanner);
-  if (table_scanner.has_finished_reading()) return *table_scanner.poll_batch();
-  std::optional<TableScanner::BatchResult> batch;
-  scanner.read_batch([&batch](TableScanner::BatchResult value) { batch = std::move(value); });
-  impl_->wait_or_cancel([&] { return batch.has_value(); },
-                        [&] { table_scanner.fail_scan({ErrorCode::kCancelled, "interrupted"}); });
+  using client_internal::PollableScanner;
+  auto& pollable_scanner = static_cast<PollableScanner&>(scanner);
+  if (pollable_scanner.has_finished_reading()) return *pollable_scanner.poll_batch();
+  std::optional<PollableScanner::BatchResult> batch;
+  scanner.read_batch([&batch](PollableScanner::BatchResult value) { batch = std::move(value); });
+  impl_->wait_or_cancel(
+      [&] { return batch.has_value(); },
+      [&] { pollable_scanner.fail_scan({ErrorCode::kCancelled, "interrupted"}); });
   return *std::move(batch);
 }
 

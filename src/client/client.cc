@@ -102,8 +102,10 @@ Result<ScanPlan> make_lookup_plan(const Context& context, const Table& table,
   return plan;
 }
 
-std::unique_ptr<Scanner> open_table_scanner(Context& context, TableHandle table,
-                                            Result<ScanPlan> plan, ScanOptions options) {
+std::unique_ptr<client_internal::PollableScanner> open_table_scanner(Context& context,
+                                                                     TableHandle table,
+                                                                     Result<ScanPlan> plan,
+                                                                     ScanOptions options) {
   if (plan && client_internal::may_need_distribution(context, *plan, options)) {
     return client_internal::open_distributing_scanner(
         context, table, *std::move(plan), std::move(options),

@@ -56,7 +56,7 @@ QueryPlan make_query_plan(ScanPlan plan) {
   return {{{TableNode{0, std::move(plan)}}}};
 }
 
-class DistributingScanner final : public Scanner {
+class DistributingScanner final : public PollableScanner {
  public:
   DistributingScanner(Context& context, TableHandle table, ScanPlan plan, ScanOptions options,
                       ScannerFactory open_scanner)
@@ -79,9 +79,8 @@ class DistributingScanner final : public Scanner {
       });
     }
     if (scanner_) return read_scanner();
-    context_.scheduler.get_loop().post_task(lifetime_.guard_callback([this] {
-      if (on_batch_) deliver_query_batch();
-    }));
+    context_.scheduler.get_loop().post_task(
+        lifetime_.guard_callback([this] { deliver_query_batch(); }));
   }
   Timestamp get_timestamp() const override {
     return scanner_ ? scanner_->get_timestamp() : timestamp_;
@@ -94,14 +93,21 @@ class DistributingScanner final : public Scanner {
     return scanner_ ? scanner_->get_metadata() : metadata_;
   }
 
- private:
-  using BatchResult = Result<std::optional<ColumnBatch>>;
+  bool has_finished_reading() const override {
+    return scanner_ ? is_scanner_final_ && scanner_->has_finished_reading() : is_query_finished_;
+  }
+  std::optional<BatchResult> poll_batch() override {
+    if (!has_finished_reading()) return std::nullopt;
+    return scanner_ ? scanner_->poll_batch() : take_query_batch();
+  }
+  void fail_scan(Error error) override { finish_query(std::unexpected(std::move(error))); }
 
+ private:
   void read_scanner() {
     scanner_->read_batch([this](BatchResult batch) {
       // The error of such a plan precedes all rows.
-      if (batch || batch.error().code != ErrorCode::kLimitExceeded ||
-          plan_.max_result_bytes == kUnbounded) {
+      is_scanner_final_ |= batch || batch.error().code != ErrorCode::kLimitExceeded;
+      if (is_scanner_final_) {
         return deliver_batch(std::move(batch));
       }
       scanner_.reset();
@@ -154,6 +160,7 @@ class DistributingScanner final : public Scanner {
   void start_unbounded_scan() {
     query_.reset();
     plan_.max_result_bytes = kUnbounded;
+    is_scanner_final_ = true;
     scanner_ = open_scanner_(plan_, options_);
     read_scanner();
   }
@@ -162,6 +169,7 @@ class DistributingScanner final : public Scanner {
     scanner_.reset();
     snapshot_choice_.reset();
     query_.reset();
+    is_query_finished_ = true;
     metadata_.catalog_commit_time = context_.servers.get_catalog_commit_time();
     if (batches) {
       std::erase_if(*batches, [](const ColumnBatch& batch) { return batch.row_count == 0; });
@@ -174,11 +182,15 @@ class DistributingScanner final : public Scanner {
   }
 
   void deliver_query_batch() {
-    if (error_) return deliver_batch(std::unexpected(*error_));
-    if (batches_.empty()) return deliver_batch(std::nullopt);
+    if (on_batch_) deliver_batch(take_query_batch());
+  }
+
+  BatchResult take_query_batch() {
+    if (error_) return std::unexpected(*error_);
+    if (batches_.empty()) return std::nullopt;
     ColumnBatch batch = std::move(batches_.front());
     batches_.pop_front();
-    deliver_batch(std::move(batch));
+    return batch;
   }
 
   void deliver_batch(BatchResult batch) {
@@ -188,12 +200,14 @@ class DistributingScanner final : public Scanner {
 
   Context& context_;
   const TableHandle table_;
-  /// Its max_result_bytes is kUnbounded once the query has failed.
   ScanPlan plan_;
   const ScanOptions options_;
   const ScannerFactory open_scanner_;
   /// Null from the start of the query on, unless that fails.
-  std::unique_ptr<Scanner> scanner_;
+  std::unique_ptr<PollableScanner> scanner_;
+  /// No query will replace scanner_.
+  bool is_scanner_final_ = false;
+  bool is_query_finished_ = false;
   std::unique_ptr<LatestSnapshotOperation> snapshot_choice_;
   std::unique_ptr<QueryOperation> query_;
 
@@ -248,9 +262,9 @@ bool may_need_distribution(const Context& context, const ScanPlan& plan,
          count_values(plan) <= kMaxValueCount;
 }
 
-std::unique_ptr<Scanner> open_distributing_scanner(Context& context, TableHandle table,
-                                                   ScanPlan plan, ScanOptions options,
-                                                   ScannerFactory open_scanner) {
+std::unique_ptr<PollableScanner> open_distributing_scanner(Context& context, TableHandle table,
+                                                           ScanPlan plan, ScanOptions options,
+                                                           ScannerFactory open_scanner) {
   return std::make_unique<DistributingScanner>(context, std::move(table), std::move(plan),
                                                std::move(options), std::move(open_scanner));
 }

@@ -6,7 +6,7 @@
 #include <functional>
 #include <memory>
 
-#include "client/scan.h"
+#include "client/scan/pollable_scanner.h"
 
 namespace nyala::client_internal {
 
@@ -17,12 +17,12 @@ bool may_need_distribution(const Context& context, const ScanPlan& plan,
                            const ScanOptions& options);
 
 /// Opens an ordinary scan of the table.
-using ScannerFactory = std::function<std::unique_ptr<Scanner>(ScanPlan, ScanOptions)>;
+using ScannerFactory = std::function<std::unique_ptr<PollableScanner>(ScanPlan, ScanOptions)>;
 
 /// Requires may_need_distribution. The query reads ScanOptions::snapshot, or else the latest one.
-std::unique_ptr<Scanner> open_distributing_scanner(Context& context, TableHandle table,
-                                                   ScanPlan plan, ScanOptions options,
-                                                   ScannerFactory open_scanner);
+std::unique_ptr<PollableScanner> open_distributing_scanner(Context& context, TableHandle table,
+                                                           ScanPlan plan, ScanOptions options,
+                                                           ScannerFactory open_scanner);
 
 /// Returns an operation that reads `scanner` to its end. `on_result` may destroy it.
 std::shared_ptr<void> collect_batches(std::unique_ptr<Scanner> scanner,

@@ -8,6 +8,7 @@
 #include "client/scan.h"
 #include "client/scan/admission_round.h"
 #include "client/scan/merged_read.h"
+#include "client/scan/pollable_scanner.h"
 #include "client/scan/round_pacer.h"
 #include "client/scan/row_stream.h"
 #include "client/scan/scan_calls.h"
@@ -24,10 +25,8 @@ std::string describe_scan(const Table& table);
 /// or if that fails, the fetch of a timestamp precedes the read, which any replica can then serve.
 /// A top N of groups may need a second round at the same timestamp. A client with coordinators only
 /// checks the plan and the snapshot, and forwards a scan that needs no row stream.
-class TableScanner : public Scanner {
+class TableScanner final : public PollableScanner {
  public:
-  using BatchResult = Result<std::optional<ColumnBatch>>;
-
   /// An error in `plan` becomes the result of read_batch.
   TableScanner(Context& context, TableHandle table, Result<ScanPlan> plan, ScanOptions options);
 
@@ -36,14 +35,11 @@ class TableScanner : public Scanner {
   const ScanTiming& get_timing() const override { return timing_; }
   const ScanMetadata& get_metadata() const override { return metadata_; }
 
-  /// Returns what read_batch would deliver, if that needs no waiting.
-  std::optional<BatchResult> poll_batch();
-  /// True once the scan sends no more requests.
-  bool has_finished_reading() const {
+  std::optional<BatchResult> poll_batch() override;
+  bool has_finished_reading() const override {
     return !stream_ && !merged_read_ && !forwarded_read_ && !is_preparing_;
   }
-  /// Ends the scan. A pending read_batch gets `error`.
-  void fail_scan(Error error);
+  void fail_scan(Error error) override;
 
  private:
   Result<void> check_names(const Table& newest) const;

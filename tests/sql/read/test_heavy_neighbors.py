@@ -1,5 +1,6 @@
 """Large partial results stay on the servers, and the statistics worker yields to DDL."""
 
+import psycopg
 from cluster_control import read_peak_resident_bytes, wait_until
 from sql.statements import execute_statements
 
@@ -53,3 +54,28 @@ def test_ddl_cancels_the_statistics_worker(create_cluster):
     wait_until(lambda: session.execute(statistics_query).fetchone() == (1,))
     worker_query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'nyala statistics worker'"
     assert session.execute(worker_query).fetchall() == [(worker_id,)]
+
+
+def test_timeout_ends_a_distinct_count_in_each_phase(session):
+    row_count = 400_000
+    execute_statements(
+        session,
+        "CREATE TABLE orders (id bigint PRIMARY KEY, code text)",
+        f"INSERT INTO orders SELECT i, md5(i::text) FROM generate_series(1, {row_count}) i",
+    )
+    query = "SELECT count(DISTINCT code) FROM orders"
+    timeout_ms = 1
+    while (result := run_with_timeout(session, query, timeout_ms)) is None:
+        timeout_ms += 1 + timeout_ms // 4
+    assert timeout_ms > 1
+    assert result == [(row_count,)]
+
+
+def run_with_timeout(session, query, timeout_ms):
+    """Returns None after the timeout."""
+    try:
+        cursor = session.execute(f"SET LOCAL statement_timeout = {timeout_ms}; {query}")
+    except psycopg.errors.QueryCanceled:
+        return None
+    cursor.nextset()
+    return cursor.fetchall()
