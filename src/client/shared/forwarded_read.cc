@@ -17,7 +17,7 @@ Result<ColumnBatch> decode_rows(const SharedBytes& encoded) {
 
 CoordinatorPool::CoordinatorPool(Environment& environment, std::span<const Address> addresses,
                                  const std::shared_ptr<ClusterPin>& cluster_pin)
-    : default_index_(environment.get_random().draw_below(addresses.size())) {
+    : random_number_(environment.get_random().draw_uint64()) {
   for (const Address& address : addresses) {
     links_
         .emplace_back(create_multiplexed_environment(
@@ -28,7 +28,10 @@ CoordinatorPool::CoordinatorPool(Environment& environment, std::span<const Addre
 
 RpcClient& CoordinatorPool::choose_coordinator(const Table& table, const ScanPlan& plan) {
   const bool is_reusable = !plan.keys && (plan.is_aggregation || !plan.sort_keys.empty());
-  return links_[is_reusable ? table.id.value % links_.size() : default_index_].rpc_client;
+  // The other scans avoid that coordinator, which is the busiest.
+  const size_t offset =
+      is_reusable || links_.size() == 1 ? 0 : 1 + random_number_ % (links_.size() - 1);
+  return links_[(table.id.value + offset) % links_.size()].rpc_client;
 }
 
 ForwardedRead::ForwardedRead(Context& context, TableHandle table, const ScanPlan& plan,

@@ -30,8 +30,8 @@ class CoordinatorPool {
   };
 
   std::deque<Link> links_;
-  /// The link for all other scans.
-  const size_t default_index_;
+  /// Selects the link of all other scans.
+  const uint64_t random_number_;
 };
 
 struct ForwardedResult {

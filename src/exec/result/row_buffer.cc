@@ -75,11 +75,17 @@ ColumnBatch RowBuffer::take_rows() {
 void RowBuffer::take_state(ByteWriter& writer) { write_column_batch(writer, take_rows()); }
 
 Result<void> RowBuffer::merge_state(ByteReader& reader) {
+  const std::string_view state = reader.get_remaining();
+  if (!empty_state_.empty() && state == empty_state_) {
+    reader.read_raw(state.size());
+    return {};
+  }
   ASSIGN_OR_RETURN(ColumnBatch batch, read_column_batch(reader));
   if (!std::ranges::equal(batch.columns, types_, {}, &Column::get_type)) {
     reader.mark_failed();
     return {};
   }
+  if (batch.row_count == 0 && reader.is_at_end()) empty_state_ = state;
   const uint64_t row_count = std::min<uint64_t>(batch.row_count, get_remaining_count());
   if (types_.empty()) {
     rows_.row_count += row_count;

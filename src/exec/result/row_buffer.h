@@ -43,6 +43,8 @@ class RowBuffer final : public ResultState {
   /// It has no columns until it has rows, so that an idle buffer costs nothing.
   ColumnBatch rows_;
   std::optional<Value> threshold_;
+  /// A valid state without rows, which most servers return for a lookup. It is decoded only once.
+  std::string empty_state_;
 };
 
 }  // namespace nyala::exec
