@@ -13,6 +13,9 @@ namespace {
 
 /// The encoding of larger rows may exceed kMaxMessageBytes.
 constexpr size_t kMaxRowBytes = kMaxMessageBytes / 2;
+/// These two are for ScanCoordinator::has_many_unused_tables.
+constexpr size_t kTableCountPerCheck = 512;
+constexpr Duration kMinUnusedDuration = std::chrono::minutes(10);
 
 ClientOptions make_coordinator_options(ClientOptions options, const uint64_t& generation) {
   options.shared_client.reset();
@@ -55,12 +58,21 @@ void ScanCoordinator::handle_call(const CallHandle& call) {
 }
 
 Result<TableHandle> ScanCoordinator::find_newest_table(const ForwardedScanRequest& request) {
+  const MonotonicTime now = get_context().scheduler.get_time();
   if (request.table) {
-    ASSIGN_OR_RETURN(tables_[request.table_id], request.table->decode_fields());
+    ASSIGN_OR_RETURN(const TableHandle table, request.table->decode_fields());
+    const bool is_new = tables_.insert_or_assign(request.table_id, KnownTable{table, now}).second;
+    if (is_new && tables_.size() % kTableCountPerCheck == 0) {
+      const size_t unused_count = std::ranges::count_if(tables_, [&](const auto& entry) {
+        return now - entry.second.last_use_time > kMinUnusedDuration;
+      });
+      has_many_unused_tables_ = unused_count > tables_.size() / 2;
+    }
   }
   const auto entry = tables_.find(request.table_id);
-  if (entry == tables_.end() || !entry->second) return nullptr;
-  return entry->second = client_.get_newest_table(entry->second);
+  if (entry == tables_.end()) return nullptr;
+  entry->second = {client_.get_newest_table(entry->second.table), now};
+  return entry->second.table;
 }
 
 bool ScanCoordinator::adopt_generation(uint64_t generation) {

@@ -26,6 +26,10 @@ class ScanCoordinator {
   /// Requires kForwardedScanMethod.
   void handle_call(const CallHandle& call);
   ClientStatistics get_statistics() const { return client_.get_statistics(); }
+  /// A Client keeps the routes of every table that it has read, also of a dropped one. So once most
+  /// are unused, the owner should pass new calls to a new coordinator, and destroy this one.
+  bool has_many_unused_tables() const { return has_many_unused_tables_; }
+  bool is_idle() const { return scans_.empty(); }
 
  private:
   struct Scan {
@@ -35,6 +39,10 @@ class ScanCoordinator {
     std::optional<uint64_t> initial_call_count;
     std::unique_ptr<Scanner> scanner;
     std::optional<ColumnBatch> rows;
+  };
+  struct KnownTable {
+    TableHandle table;
+    MonotonicTime last_use_time;
   };
   using ScanIterator = std::list<Scan>::iterator;
 
@@ -52,7 +60,8 @@ class ScanCoordinator {
   /// The generation of all calls. It decreases only while no scan runs.
   uint64_t generation_ = 0;
   Client client_;
-  absl::flat_hash_map<TableId, TableHandle> tables_;
+  absl::flat_hash_map<TableId, KnownTable> tables_;
+  bool has_many_unused_tables_ = false;
   std::list<Scan> scans_;
 };
 

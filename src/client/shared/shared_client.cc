@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
+#include <list>
 
 #include "client/shared/scan_coordinator.h"
 #include "client/shared/shared_protocol.h"
@@ -43,7 +44,8 @@ struct ServerQueue {
 class SharedClient::Impl {
  public:
   Impl(Environment& environment, const ClientOptions& options)
-      : options_(options),
+      : environment_(environment),
+        options_(options),
         cluster_pin_(options.cluster_pin ? options.cluster_pin : std::make_shared<ClusterPin>()),
         scheduler_(environment.get_loop()),
         clock_(environment.get_loop()),
@@ -51,8 +53,8 @@ class SharedClient::Impl {
         masters_(environment),
         timestamps_(environment, scheduler_, clock_, servers_),
         raised_timestamps_(environment, scheduler_, clock_, servers_),
-        coordinator_(environment, add_cluster_pin(options)),
         multiplexer_(environment, std::bind_front(&Impl::handle_call, this)) {
+    add_coordinator();
     servers_.set_cluster_pin(cluster_pin_);
     servers_.set_master_source([this] { return list_master_addresses(); });
     masters_.set_cluster_pin(cluster_pin_);
@@ -60,12 +62,19 @@ class SharedClient::Impl {
   }
 
   RpcMultiplexer& get_multiplexer() { return multiplexer_; }
-  const ScanCoordinator& get_coordinator() const { return coordinator_; }
+  const ScanCoordinator& get_coordinator() const { return coordinators_.back(); }
 
  private:
-  ClientOptions add_cluster_pin(ClientOptions options) const {
+  void add_coordinator() {
+    ClientOptions options = options_;
     options.cluster_pin = cluster_pin_;
-    return options;
+    coordinators_.emplace_back(environment_, std::move(options));
+  }
+
+  void run_scan(const CallHandle& call) {
+    if (coordinators_.back().has_many_unused_tables()) add_coordinator();
+    while (coordinators_.size() > 1 && coordinators_.front().is_idle()) coordinators_.pop_front();
+    coordinators_.back().handle_call(call);
   }
 
   std::vector<Address> list_master_addresses() const {
@@ -80,7 +89,7 @@ class SharedClient::Impl {
                         fmt::format("the shared client belongs to cluster {:016x}, not to {:016x}",
                                     cluster_pin_->load(), call->cluster_id)});
     } else if (call->method == kForwardedScanMethod) {
-      coordinator_.handle_call(call);
+      run_scan(call);
     } else if (call->method == kSharedFetchMethod) {
       fetch_timestamp(call);
     } else if (call->method >= kFirstMasterMethod && call->method <= kLastMasterMethod) {
@@ -206,6 +215,7 @@ class SharedClient::Impl {
     call->on_cancel = [this, &server, call_id] { servers_.cancel_call(server, call_id); };
   }
 
+  Environment& environment_;
   const ClientOptions options_;
   const std::shared_ptr<ClusterPin> cluster_pin_;
   Scheduler scheduler_;
@@ -218,7 +228,8 @@ class SharedClient::Impl {
   TimestampClient raised_timestamps_;
   /// Indexed by RemoteServer::index.
   std::deque<ServerQueue> queues_;
-  ScanCoordinator coordinator_;
+  /// The last gets the new scans.
+  std::list<ScanCoordinator> coordinators_;
   /// Its destruction cancels calls through the other members.
   RpcMultiplexer multiplexer_;
 };

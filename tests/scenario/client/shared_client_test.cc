@@ -186,6 +186,27 @@ TEST_F(SharedClientTest, forwarded_scan_succeeds_wherever_it_crashes) {
   }
 }
 
+TEST_F(SharedClientTest, coordinator_is_replaced_once_most_of_its_tables_are_unused) {
+  increment_rows(0, 100);
+  // The servers identify tablets without their table, so these handles read the same rows.
+  const auto read_other_tables = [&](uint64_t first_id, uint64_t end_id) {
+    for (uint64_t id = first_id; id < end_id; ++id) {
+      const auto table = std::make_shared<Table>(*table_);
+      table->id = {1000 + id};
+      const ScanResult result = check_ok(run_operation<ScanResult>([&](auto on_result) {
+        client_->collect_rows(table, {.aggregates = {{}}, .is_aggregation = true}, {}, on_result);
+      }));
+      ASSERT_EQ(result.batches.at(0).columns[0].get_int64(0), 100);
+    }
+  };
+  read_other_tables(0, 1000);
+  const uint64_t call_count = get_scan_statistics().call_count;
+  EXPECT_GT(call_count, 1000 * cluster_options_.tserver_count);
+  get_simulation().run_for(11min);
+  read_other_tables(1000, 1100);
+  EXPECT_LT(get_scan_statistics().call_count, call_count);
+}
+
 TEST_F(SharedClientTest, relays_around_a_blocked_link) {
   increment_rows(0, 100);
   get_simulation().set_link_blocked(kSharedHostName, find_leader(0).get_host_name(), true);
