@@ -40,7 +40,7 @@ def restricted_session(session, role_name):
 def test_cast_of_an_array_sees_no_hidden_row(restricted_session, relation):
     for query in (
         f"SELECT id FROM {relation} WHERE ARRAY[note]::text[]::int[] IS NOT NULL",
-        f"SELECT id FROM (SELECT id, ARRAY[note]::text[]::int[] a FROM {relation}) WHERE a IS NOT NULL",
+        f"SELECT id FROM (SELECT id, ARRAY[note]::text[]::int[] a FROM {relation}) WHERE a NOTNULL",
         f"SELECT id FROM {relation}, LATERAL (SELECT WHERE ARRAY[note]::text[]::int[] IS NOT NULL)",
         f"SELECT id FROM {relation} WHERE CASE amount WHEN 1 THEN true END",
         f"SELECT max(id) FROM {relation} GROUP BY ARRAY[note]::text[]::int[]",

@@ -29,7 +29,7 @@ def list_rows(session):
     "views",
     [
         "CREATE VIEW own AS SELECT * FROM accounts WHERE tenant_id = 1",
-        "CREATE TEMP VIEW own WITH (security_barrier) AS SELECT * FROM accounts WHERE tenant_id = 1",
+        "CREATE TEMP VIEW own WITH (security_barrier) AS SELECT * FROM accounts WHERE id = 1",
         "CREATE VIEW own AS SELECT id, tenant_id, version FROM accounts WHERE note = 'own'",
         "CREATE VIEW own AS SELECT * FROM accounts a WHERE to_jsonb(a) ->> 'note' = 'own'",
         """CREATE VIEW base AS SELECT * FROM accounts WHERE tenant_id = 1;
