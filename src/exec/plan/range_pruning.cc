@@ -15,6 +15,16 @@ constexpr size_t kMaxRowsPerBlock = 16;
 /// How many directories ahead the index entries are prefetched.
 constexpr size_t kPrefetchDistance = 3;
 
+/// A top N skips most blocks by their statistics, which is faster than copying several rows of
+/// each.
+bool prefers_whole_blocks(const ScanPlan& plan, const IndexMatches& matches, size_t block_count) {
+  constexpr size_t kMaxMeanRowCount = 2;
+  constexpr size_t kRowsPerWholeBlock = 8;
+  return !plan.is_aggregation && !plan.sort_keys.empty() &&
+         matches.rows.size() + kRowsPerWholeBlock * matches.whole_blocks.count() >
+             kMaxMeanRowCount * block_count;
+}
+
 bool is_equality_of_column(const Expression& conjunct, ColumnId column) {
   const auto is_column = [&](const Expression& argument) {
     return argument.kind == ExpressionKind::kColumn && argument.column == column;
@@ -98,7 +108,9 @@ void RangePruner::select_candidates(const BlockDirectory& directory, uint32_t di
     if (!index_filter_.is_empty() &&
         (index == 0 || candidates.ranges[index - 1].rowset_index != range.rowset_index)) {
       search_indexes(range.rowset_index, std::span(candidates.ranges).subspan(index));
-      if (rows == nullptr) matches_.assign_blocks(matches_.get_all_blocks());
+      if (rows == nullptr || prefers_whole_blocks(plan_.source, matches_, range.end_block)) {
+        matches_.assign_blocks(matches_.get_all_blocks());
+      }
       normalize_rows();
     }
     uint32_t previous_block = range.end_block;
