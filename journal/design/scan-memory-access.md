@@ -48,6 +48,8 @@ Median ns per row of the query over the whole table:
   1.5 ns, at equal times of the other queries (separate runs). It gains nothing where the column is
   unrelated to insertion order, and then costs one statistics lookup per block.
 
+The whole next block is now prefetched in small steps: see [uncached-scan-rate.md](uncached-scan-rate.md).
+
 ## Small tablets
 
 A request over 50 tablets of 10,000 rows took 9 ns per row. On the busy machine a cache miss took 400

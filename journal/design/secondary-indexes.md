@@ -18,7 +18,7 @@ Sizes are for 50 million rows on a server, which are 13,000 blocks in 200 rowset
 The entries are a superset, because the executor evaluates the filter anyway. So a write only adds an entry, and a deferred write stays deferred.
 An index belongs to its rowset, so merges, splits, replica copies and old snapshots needed no logic of their own.
 
-Commit 0a4fe22 has an earlier form. It kept the unsaved hashes in a list in each block, which a lookup had to visit and which pinned the blocks, and it
+Base runs have since gained [row numbers](indexed-rows.md). Commit 0a4fe22 has an earlier form. It kept the unsaved hashes in a list in each block, which a lookup had to visit and which pinned the blocks, and it
 cached no chunk.
 
 ## Measurements
