@@ -35,6 +35,7 @@ def run_record(arguments: argparse.Namespace) -> int:
             changes_catalog=arguments.change_catalog,
             runs_transactions=arguments.transactions,
             runs_ddl_transactions=arguments.ddl_transactions,
+            runs_dashboards=arguments.dashboards,
             probe_dsn=arguments.probe_dsn or arguments.dsn,
         ),
     )
@@ -96,6 +97,9 @@ def parse_arguments() -> argparse.Namespace:
         "--ddl-transactions",
         action="store_true",
         help="also run DDL in transactions, and probe every gateway",
+    )
+    record.add_argument(
+        "--dashboards", action="store_true", help="also repeat aggregates and top-N; needs --dsn"
     )
     record.add_argument("--probe-dsn", help="the gateways to probe, by default those of --dsn")
 

@@ -12,10 +12,12 @@ import zlib
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
+from history.dashboard_checker import check_dashboards
 from history.ddl_checker import check_ddl_transactions
 from history.ledger_checker import check_ledger
-from history.record import History, Outcome, Read, Request, Write
+from history.record import History, Outcome, Read, Write
 from history.removals import Removals
+from history.request_checker import check_errors, check_timestamp_order
 from history.schema import (
     COLUMNS,
     PARTITIONED_KEY_BASE,
@@ -365,6 +367,9 @@ def find_violations(history: History) -> list[Violation]:
         _check_rows,
         check_ledger,
         check_ddl_transactions,
+        check_dashboards,
+        check_timestamp_order,
+        check_errors,
     )
     return [violation for check in checks for violation in check(history)]
 
@@ -387,9 +392,14 @@ def summarize_history(history: History) -> str:
     counts.update(f"DDL, {each.method}, {each.outcome}" for each in history.ddl_transactions)
     counts.update(f"ledger reads, {each.method}" for each in history.ledger_reads if not each.error)
     counts.update(f"probes, {each.client}" for each in history.ddl_probes if not each.error)
-    operations: list[Request] = [*history.writes, *history.reads, *history.transactions]
-    operations += [*history.ledger_reads, *history.ddl_transactions, *history.ddl_probes]
-    for operation in operations:
+    counts.update(
+        f"dashboard changes, {'repeated' if each.attempt_errors else each.method}"
+        for each in history.dashboard_changes
+    )
+    counts.update(
+        f"dashboard queries, {each.name}" for each in history.dashboard_queries if not each.error
+    )
+    for operation in history.list_requests():
         if operation.error is not None:
             counts[f"errors, {operation.client}, {operation.error.split(':')[0]}"] += 1
     return "\n".join(f"{count:>10}  {name}" for name, count in sorted(counts.items()))

@@ -8,6 +8,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import time
@@ -19,12 +20,17 @@ import psycopg
 from cluster_control import Cluster, wait_until
 from faults.clock_slew import restart_with_slewed_clock
 
+from history.dashboard_schema import TABLE_SUFFIX
 from history.record import Fault
+from history.stalls import StallInjector
 from history.workload import NATIVE_CLIENTS, Workload
 
 # Above the time after which the participants of a transaction fence its coordinator.
 _GATEWAY_PAUSE_SECONDS = 1
 _MAX_SLEW_PERIOD_SECONDS = 4
+_MAX_SPLIT_TABLET_COUNT = 100
+# A gateway restarts its sessions after a crash, which clients cannot tell from an injected kill.
+_CRASH_PATTERN = re.compile(r"(: check failed: |was terminated by signal (?!9:)).*")
 
 
 def _is_process_stopped(pid: int) -> bool:
@@ -71,6 +77,28 @@ class FaultDriver:
         self._masters = cluster.list_node_names("master")
         self._gateways = cluster.list_node_names("gateway")
         self._created_tables: list[str] = []
+        self._stalls = StallInjector(cluster, seed)
+
+    @contextlib.contextmanager
+    def stall_servers(self, fraction: float) -> Iterator[None]:
+        """Stops each tablet server for `fraction` of the time, also during other faults."""
+        nodes = list(self._tservers)
+        with self._record_fault("stalls", nodes), self._stalls.stall_nodes(nodes, fraction):
+            yield
+
+    def get_stall_count(self) -> int:
+        return self._stalls.stall_count
+
+    def split_tables(self) -> None:
+        """Doubles the tablets of the main table and of the dashboards' table, if that exists."""
+        main_table = self._workload.get_table_name()
+        tables = json.loads(self._cluster.run_command("tables", "--json").stdout)["tables"]
+        with self._record_fault("split", []):
+            for entry in tables:
+                name, tablet_count = entry["table"]["name"], entry["health"]["tablet_count"]
+                is_chosen = name in (main_table, f"{main_table}_{TABLE_SUFFIX}")
+                if is_chosen and tablet_count < _MAX_SPLIT_TABLET_COUNT:
+                    self._cluster.run_command("split", name, 2 * tablet_count)
 
     def kill_minority(self) -> None:
         with self._kill_nodes([self._random.choice(self._tservers)]):
@@ -257,7 +285,11 @@ class FaultDriver:
         self.check_convergence()
 
     def check_convergence(self) -> None:
-        """Requires that replicas agree, and that every acknowledged CREATE TABLE has survived."""
+        """Requires that no process has crashed, that replicas agree, and that every acknowledged
+        CREATE TABLE has survived."""
+        for node in self._cluster.get_status()["nodes"]:
+            if crash := _CRASH_PATTERN.search(Path(node["log_path"]).read_text(errors="replace")):
+                raise AssertionError(f"{node['name']} has crashed: {crash[0]}")
 
         def is_healthy() -> bool:
             if not (health := self._get_cluster_status().get("health")):
@@ -391,13 +423,14 @@ class FaultDriver:
     @contextlib.contextmanager
     def _pause_nodes(self, nodes: list[str]) -> Iterator[None]:
         pids = [self._cluster.get_node(node)["pid"] for node in nodes]
-        self._cluster.pause_nodes(*nodes)
-        try:
-            wait_until(lambda: all(map(_is_process_stopped, pids)))
-            with self._record_fault("pause", nodes, are_down=True):
-                yield
-        finally:
-            self._cluster.resume_nodes(*nodes)
+        with self._stalls.exempt_nodes(nodes):
+            self._cluster.pause_nodes(*nodes)
+            try:
+                wait_until(lambda: all(map(_is_process_stopped, pids)))
+                with self._record_fault("pause", nodes, are_down=True):
+                    yield
+            finally:
+                self._cluster.resume_nodes(*nodes)
 
 
 # No client with default timeouts may fail during the first two lists.
@@ -405,6 +438,7 @@ OPERATIONS = [
     FaultDriver.restart_servers,
     FaultDriver.slew_clocks,
     FaultDriver.restart_in_maintenance,
+    FaultDriver.split_tables,
     FaultDriver.replace_server,
     FaultDriver.replace_server_after_balancing,
 ]

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from enum import StrEnum
 from pathlib import Path
 
+from history.dashboard_schema import ParcelRow
 from history.schema import DEFAULT_HISTORY_WINDOW_SECONDS, Row
 
 FORMAT_VERSION = 1
@@ -168,10 +169,63 @@ class DdlProbe:
     error: str | None = None
 
 
-type Request = Write | Read | Transaction | LedgerRead | DdlTransaction | DdlProbe
+@dataclass
+class DashboardChange:
+    """An atomic change of the dashboards' table (see dashboard_schema.py), with its retries."""
+
+    client: str
+    method: str
+    start: int
+    writer_index: int
+    number: int
+    # The columns that it writes. `rows` have all, as they are afterwards.
+    columns: list[str] = field(default_factory=list)
+    rows: list[ParcelRow] = field(default_factory=list)
+    deleted_keys: list[int] = field(default_factory=list)
+    end: int = 0
+    attempt_errors: list[str] = field(default_factory=list)
+    # Known only if the first attempt succeeded.
+    commit_timestamp: int | None = None
+    # That of the last attempt, if the recording ended before one succeeded.
+    error: str | None = None
+
+
+@dataclass
+class DashboardQuery:
+    client: str
+    method: str
+    start: int
+    name: str
+    parameters: dict[str, int]
+    is_latest: bool = True
+    timestamp: int | None = None
+    end: int = 0
+    rows: list[list[int | str | None]] = field(default_factory=list)
+    error: str | None = None
+
+
+type Request = (
+    Write
+    | Read
+    | Transaction
+    | LedgerRead
+    | DdlTransaction
+    | DdlProbe
+    | DashboardChange
+    | DashboardQuery
+)
 type Event = Header | CatalogChange | Fault | Request
 
-REQUEST_TYPES = (Write, Read, Transaction, LedgerRead, DdlTransaction, DdlProbe)
+REQUEST_TYPES = (
+    Write,
+    Read,
+    Transaction,
+    LedgerRead,
+    DdlTransaction,
+    DdlProbe,
+    DashboardChange,
+    DashboardQuery,
+)
 _EVENT_TYPES = {
     event_type.__name__: event_type for event_type in (Header, CatalogChange, Fault, *REQUEST_TYPES)
 }
@@ -218,6 +272,13 @@ class History:
     ledger_reads: list[LedgerRead] = field(default_factory=list)
     ddl_transactions: list[DdlTransaction] = field(default_factory=list)
     ddl_probes: list[DdlProbe] = field(default_factory=list)
+    dashboard_changes: list[DashboardChange] = field(default_factory=list)
+    dashboard_queries: list[DashboardQuery] = field(default_factory=list)
+
+    def list_requests(self) -> list[Request]:
+        requests: list[Request] = [*self.writes, *self.reads, *self.transactions]
+        requests += [*self.ledger_reads, *self.ddl_transactions, *self.ddl_probes]
+        return [*requests, *self.dashboard_changes, *self.dashboard_queries]
 
 
 def load_history(path: Path) -> History:
@@ -237,4 +298,6 @@ def load_history(path: Path) -> History:
         [event for event in events if isinstance(event, LedgerRead)],
         [event for event in events if isinstance(event, DdlTransaction)],
         [event for event in events if isinstance(event, DdlProbe)],
+        [event for event in events if isinstance(event, DashboardChange)],
+        [event for event in events if isinstance(event, DashboardQuery)],
     )

@@ -14,6 +14,7 @@ import nyala
 
 from history import native_session, sql_session
 from history.catalog_changer import CatalogChanger
+from history.dashboard_clients import DashboardClients
 from history.ddl_clients import DdlClients
 from history.ledger_clients import LedgerClients
 from history.native_session import NativeSession, ProducerSession
@@ -56,6 +57,7 @@ class RecorderOptions:
     changes_catalog: bool
     runs_transactions: bool
     runs_ddl_transactions: bool
+    runs_dashboards: bool
     probe_dsn: str | None
 
 
@@ -95,6 +97,9 @@ class Recorder:
         self._changer = CatalogChanger(target)
         self._ledger = LedgerClients(target, options.output_path, options.delay_seconds)
         self._ddl = DdlClients(target, options.output_path, options.delay_seconds)
+        self._dashboards = DashboardClients(
+            target, options.output_path, options.delay_seconds, self.should_stop
+        )
 
     def record_history(self) -> None:
         """Runs until the duration ends or `should_stop` is set, and then reads the whole table."""
@@ -107,6 +112,8 @@ class Recorder:
             clients |= self._ledger.make_clients()
         if options.runs_ddl_transactions:
             clients |= self._ddl.make_clients(options.probe_dsn or "")
+        if options.runs_dashboards:
+            clients |= self._dashboards.make_clients()
         options.output_path.write_bytes(b"")
         header = Header(
             self._target.table,
@@ -140,6 +147,8 @@ class Recorder:
             )
         if options.runs_transactions:
             final_reads["ledger_final"] = self._ledger.read_final_state
+        if options.runs_dashboards:
+            final_reads["dashboard_final"] = self._dashboards.read_final_state
         for client, try_read in final_reads.items():
             deadline = time.monotonic() + options.outage_timeout_seconds
             while not try_read(client):
@@ -174,11 +183,15 @@ class Recorder:
             statements += self._ledger.list_creation_statements()
         if options.runs_ddl_transactions:
             statements += self._ddl.list_creation_statements()
+        if options.runs_dashboards:
+            statements += self._dashboards.list_creation_statements()
         for statement in statements:
             while message := self._changer.session.execute_statement(statement):
                 if time.monotonic() > deadline:
                     raise TimeoutError(f"{statement}: {message}")
                 time.sleep(1)
+        if options.runs_dashboards:
+            self._dashboards.load_rows()
 
     def _open_native(self, timeout_seconds: float = _DEFAULT_TIMEOUT_SECONDS) -> NativeSession:
         return NativeSession(self._target, timeout_seconds)

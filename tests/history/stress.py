@@ -1,5 +1,6 @@
 """Runs a random sequence of faults on a new local cluster."""
 
+import contextlib
 import itertools
 import random
 import time
@@ -34,6 +35,7 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
     if generator.random() < 0.5:
         flags.append(generator.choice(["--change-catalog", "--ddl-transactions"]))
         faults = [fault for fault in faults if fault not in _MASTER_OUTAGES]
+    flags.append("--dashboards")
     generator.shuffle(faults)
     print(flags, options, flush=True)
     directory.mkdir(parents=True)
@@ -47,8 +49,10 @@ def run_random_faults(directory: Path, seed: int, duration_seconds: float) -> No
                 if time.monotonic() > deadline:
                     break
                 print(time.strftime("%T"), inject_fault.__name__, flush=True)
-                inject_fault(driver)
-                workload.wait_for_success()
+                is_stalled = generator.random() < 0.75
+                with driver.stall_servers(0.1) if is_stalled else contextlib.nullcontext():
+                    inject_fault(driver)
+                    workload.wait_for_success()
             driver.replace_master()
             workload.wait_for_success()
         driver.check_convergence()

@@ -11,7 +11,13 @@ from history.catalog_changer import CHANGE_KINDS
 from history.checker import find_violations
 from history.faults import MINORITY_FAULTS, OPERATIONS, OUTAGE_FAULTS, FaultDriver
 from history.record import load_history
-from history.workload import DDL_PROBES, DEFAULT_CLIENTS, PARTITIONED_CLIENTS, run_workload
+from history.workload import (
+    DDL_PROBES,
+    DEFAULT_CLIENTS,
+    PARTITIONED_CLIENTS,
+    list_failed_requests,
+    run_workload,
+)
 
 DDL_FLAGS = ["--transactions", "--ddl-transactions", "--preloaded-rows=64"]
 DDL_METHODS = ["swap", "reload", "setval", "revoke", "rename"]
@@ -19,20 +25,6 @@ DDL_METHODS = ["swap", "reload", "setval", "revoke", "rename"]
 
 def name_fault(inject_fault):
     return inject_fault.__name__
-
-
-def is_conflict(operation):
-    """A REPEATABLE READ transaction fails if another writer changed one of its rows."""
-    return operation.method == "repeatable_block" and "could not serialize" in operation.error
-
-
-def list_failed_requests(history):
-    latest_reads = [read for read in history.reads if read.is_latest]
-    return [
-        (operation.client, operation.method, operation.error)
-        for operation in latest_reads + history.writes
-        if operation.client in DEFAULT_CLIENTS and operation.error and not is_conflict(operation)
-    ]
 
 
 @pytest.fixture

@@ -23,6 +23,9 @@ class Check(StrEnum):
     STALE_CATALOG = "stale_catalog"
     UNDEFINED_TABLE = "undefined_table"
     STREAM_CONFLICT = "stream_conflict"
+    QUERY_RESULT = "query_result"
+    TIMESTAMP_ORDER = "timestamp_order"
+    UNEXPECTED_ERROR = "unexpected_error"
     COVERAGE = "coverage"
 
 

@@ -17,6 +17,7 @@ from history.record import (
     Event,
     EventReader,
     Header,
+    History,
     Request,
     append_event,
 )
@@ -36,7 +37,33 @@ LEDGER_CLIENTS = [
     "ledger_sql_reader",
     "ledger_native_reader",
 ]
+DASHBOARD_CLIENTS = [
+    "dashboard_sql_writer",
+    "dashboard_native_writer",
+    *(f"dashboard_reader_{index}" for index in range(5)),
+]
 DDL_PROBES = ["ddl_probe_0", "ddl_probe_1", "ddl_probe_native"]
+
+
+def _is_conflict(request: Request) -> bool:
+    """A REPEATABLE READ transaction fails if another writer changed one of its rows."""
+    return request.method == "repeatable_block" and "could not serialize" in request.error
+
+
+def list_failed_requests(history: History) -> list[tuple[str, str, str]]:
+    """Returns the writes and latest reads that failed although they had default timeouts."""
+    reads = [read for read in (*history.reads, *history.dashboard_queries) if read.is_latest]
+    failures = [
+        (request.client, request.method, request.error)
+        for request in (*reads, *history.writes)
+        if request.error and not _is_conflict(request)
+    ]
+    failures += [
+        (change.client, change.method, error)
+        for change in history.dashboard_changes
+        for error in change.attempt_errors
+    ]
+    return [failure for failure in failures if failure[0] in DEFAULT_CLIENTS + DASHBOARD_CLIENTS]
 
 
 def _get_event_name(event: Request | CatalogChange) -> str:
@@ -53,6 +80,8 @@ class Workload:
         self._default_clients = DEFAULT_CLIENTS + (
             LEDGER_CLIENTS if "--transactions" in flags else []
         )
+        if "--dashboards" in flags:
+            self._default_clients += DASHBOARD_CLIENTS
         self._process = process
         self._record_path = record_path
         self._reader = EventReader(record_path)
