@@ -98,10 +98,12 @@ struct GatewayProcesses {
   std::vector<pid_t> all;
 };
 
-pid_t get_parent_pid(pid_t pid) {
+/// Returns nothing if the process has exited.
+std::optional<pid_t> get_parent_pid(pid_t pid) {
   const std::string status = read_whole_file(fmt::format("/proc/{}/status", pid));
   const size_t offset = status.find("\nPPid:");
-  return offset == std::string::npos ? 0 : std::atoi(status.c_str() + status.find(':', offset) + 1);
+  if (offset == std::string::npos) return std::nullopt;
+  return std::atoi(status.c_str() + status.find(':', offset) + 1);
 }
 
 bool has_gateway_data(const fs::path& directory) {
@@ -142,7 +144,8 @@ GatewayProcesses find_gateway_processes(const fs::path& directory) {
   }
   // A child has the postmaster's command line until it sets its title.
   for (const pid_t pid : candidates) {
-    if (!std::ranges::contains(candidates, get_parent_pid(pid))) processes.postmaster = pid;
+    const std::optional<pid_t> parent_pid = get_parent_pid(pid);
+    if (parent_pid && !std::ranges::contains(candidates, *parent_pid)) processes.postmaster = pid;
   }
   return processes;
 }
