@@ -3,7 +3,7 @@
 //   WHERE created_at >= $1 AND filter = $2 GROUP BY 1
 #pragma once
 
-#include <cstddef>
+#include <cstdint>
 #include <string>
 
 namespace nyala::workload {
