@@ -1,1 +1,1 @@
-nyala_add_component(client DEPENDS nyala_protocol nyala_exec TEST_DEPENDS nyala_sim)
+nyala_add_component(client DEPENDS nyala_protocol nyala_exec nyala_replication TEST_DEPENDS nyala_sim)
