@@ -65,6 +65,7 @@ class ChangeFeed {
   ReadSettings make_read_settings(const ScanPlan& plan, const IssuedTimestamp& snapshot,
                                   ScanMetadata* metadata = nullptr) const;
   void add_subscriber(std::weak_ptr<FeedSubscriber> subscriber);
+  size_t get_subscriber_count() const { return subscriptions_.size(); }
 
   /// Waits for a round whose snapshot is fetched after this call.
   void wait_for_latest(Waiter waiter);
