@@ -46,8 +46,8 @@ constexpr uint64_t kRowsPerTablet = 512;
 constexpr uint64_t kRowsPerCost = 8;
 /// The views of a feed share the cost of reading a step. Applying it costs each this part of that.
 constexpr uint64_t kApplyCostDivisor = 16;
-/// A new view has the greatest credit: that of kMaxCreditHitCount hits, or enough to outlast a pause
-/// of its scans under heavy writes, which is a multiple of ViewCacheOptions::min_row_count.
+/// A new view has the greatest credit: that of kMaxCreditHitCount hits, or enough to outlast a
+/// pause of its scans under heavy writes, which is a multiple of ViewCacheOptions::min_row_count.
 constexpr int64_t kMaxCreditHitCount = 8;
 constexpr int64_t kCreditPerMinRow = 32;
 constexpr int64_t kMinCreditLimit = 32 << 10;
@@ -98,7 +98,8 @@ class ViewCache::Entry final : public ViewDriver::Observer {
 
   void observe_step(const FeedStep& step) override {
     if (is_building) return;
-    credit_ -= static_cast<int64_t>(step.cost / feed->get_subscriber_count() + step.cost / kApplyCostDivisor);
+    credit_ -= static_cast<int64_t>(step.cost / feed->get_subscriber_count() +
+                                    step.cost / kApplyCostDivisor);
     if (credit_ < 0) return cache_.remove_entry(*this, "its changes cost more than its scans");
     if (cache_.context_.scheduler.get_time() - last_use_time_ > kMaxIdleTime) {
       cache_.remove_entry(*this, "it is idle");
@@ -170,7 +171,8 @@ class ViewCache::Entry final : public ViewDriver::Observer {
   }
   int64_t get_hit_credit() const { return static_cast<int64_t>(count_rows() / kRowsPerCost); }
   int64_t get_max_credit() const {
-    return std::max({kMinCreditLimit, kMaxCreditHitCount * get_hit_credit(), kCreditPerMinRow * static_cast<int64_t>(cache_.options_.min_row_count)});
+    return std::max({kMinCreditLimit, kMaxCreditHitCount * get_hit_credit(),
+                     kCreditPerMinRow * static_cast<int64_t>(cache_.options_.min_row_count)});
   }
 
   ViewCache& cache_;
@@ -312,7 +314,6 @@ ViewCache::Entry& ViewCache::add_entry(const Scan& scan, std::shared_ptr<ChangeF
   Entry& entry = entries_.emplace_back(*this, std::move(feed), std::move(plan), statistics);
   entry.list_position = std::prev(entries_.end());
   entries_by_key_.emplace(entry.plan->get_key(), &entry);
-  spdlog::info("building a view: table={} aggregates={} slices={} bounds={}", scan.routes->table->name, scan.plan.aggregates.size(), entry.plan->get_slice_filters().size(), entry.plan->get_bounds().size());
   ++build_count_;
   ++context_.statistics.view_build_count;
   entry.observe_progress();
@@ -320,7 +321,7 @@ ViewCache::Entry& ViewCache::add_entry(const Scan& scan, std::shared_ptr<ChangeF
 }
 
 void ViewCache::remove_entry(Entry& entry, std::string_view cause) {
-  spdlog::info("dropped a view: table={} size_bytes={}: {}",
+  spdlog::debug("dropped a view: table={} size_bytes={}: {}",
                 entry.feed->get_tablets().owners[0]->table->name, entry.size_bytes, cause);
   entry.driver->stop_view();
   *size_bytes_ -= entry.size_bytes;

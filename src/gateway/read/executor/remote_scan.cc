@@ -24,8 +24,6 @@ namespace {
 
 /// Each server keeps this many rows in memory for a sorted scan.
 constexpr int64_t kMaxSortedRowCount = 1'000'000;
-/// See ScanOptions::expects_large_result.
-constexpr double kMinLargeGroupCount = 250'000;
 /// Evaluating a shorter list of keys as a filter costs less than recognizing it.
 constexpr size_t kMinKeyListLength = 16;
 /// The length of a shorter list is never the reason why a server rejects a plan.
@@ -139,8 +137,6 @@ void RemoteScan::start_scan(ScanPlan plan) {
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (table_) set_snapshot_options(statement, options);
   options.queue_wait = get_session_context().admission_wait;
-  options.expects_large_result =
-      plan.is_aggregation && !plan.limit && node_.ss.ps.plan->plan_rows >= kMinLargeGroupCount;
   is_incremental_ = options.is_incremental;
   if (get_settings().prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   plan.allows_scan_cache = get_settings().allows_scan_cache;
