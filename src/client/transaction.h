@@ -53,6 +53,10 @@ struct CommitOptions {
   std::function<void()> on_lock_wait;
   /// Fills CommitResult::outcomes, which costs memory for each row.
   bool reports_row_outcomes = false;
+  /// Distinct columns for CommitResult::returned_values. Requires a transaction of one row without
+  /// a decider, and cluster version 7. Above 16 KiB of values, the row is rejected with
+  /// kRowTooLarge.
+  std::vector<ColumnId> returned_columns;
   /// If a row is rejected, the tablets reserve the keys of the checked rows for this object's next
   /// commit, for 0.7 s. Other writers of those keys then wait, so that a
   /// read-modify-write of a contended row succeeds at its next attempt.
@@ -101,6 +105,8 @@ struct CommitResult {
   OutcomeCounts outcome_counts;
   /// One per row, in the order of add_writes.
   std::vector<RowOutcome> outcomes;
+  /// The row's new values of CommitOptions::returned_columns, if it was inserted or updated.
+  std::vector<Value> returned_values;
 };
 
 /// Buffers writes, which take effect at one commit timestamp or not at all. Operations on one row
@@ -114,8 +120,8 @@ class Transaction {
   /// commit timestamp is in `allowed_outcomes`. An update without assignments checks a row without
   /// changing it: its outcome is kSkipped, kNotFound or, with `unchanged_since`, kConflict.
   /// Rows that can only have allowed outcomes are never checked, and do not conflict with each
-  /// other. Errors leave the transaction unchanged: those of WriteSession::submit_write, and
-  /// kLimitExceeded.
+  /// other. Nor do increments, while no order of them can overflow. Errors leave the transaction
+  /// unchanged: those of WriteSession::submit_write, and kLimitExceeded.
   virtual Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
                                   OutcomeSet allowed_outcomes = kSuccessfulOutcomes) = 0;
   /// Makes the commit close the tablets that `table` lists, as a truncation does: from the commit

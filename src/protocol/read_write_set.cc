@@ -9,6 +9,9 @@ namespace {
 
 /// The first byte of an encoded set, apart from 0 for listed keys and 1 for all keys.
 constexpr uint8_t kIntervalForm = 2;
+// The byte after the hash of a listed key.
+constexpr uint8_t kCheckedFlag = 1;
+constexpr uint8_t kSharableFlag = 2;
 
 }  // namespace
 
@@ -44,21 +47,32 @@ void StagedSummary::add_groups(std::string_view groups) {
   }
 }
 
-void ReadWriteSet::add_operations(std::string_view operations, bool is_checked) {
+bool can_share_keys(const WriteSpec& spec) {
+  return (spec.kind == OperationKind::kUpsert || spec.kind == OperationKind::kUpdate) &&
+         spec.program.empty() && !spec.checks_locks && spec.mark.action <= MarkAction::kCheck;
+}
+
+void ReadWriteSet::add_operations(std::string_view operations, bool is_checked, bool commutes) {
   has_checked_key_ |= is_checked;
+  has_commuting_key_ |= is_checked && commutes;
   if (has_all_keys_) return;
   operations_.push_back(operations);
   OperationReader reader;
   reader.reset_input(operations);
   while (reader.advance_run()) {
-    while (reader.advance_row()) keys_[hash_bytes(reader.get_key())] |= is_checked;
+    const bool is_sharable = (!is_checked || commutes) && can_share_keys(reader.get_spec());
+    while (reader.advance_row()) {
+      KeyUse& use = keys_[hash_bytes(reader.get_key())];
+      use.is_checked |= is_checked;
+      use.is_sharable &= is_sharable;
+    }
   }
 }
 
 void ReadWriteSet::add_groups(std::string_view groups) {
   for (ByteReader reader(groups); !reader.is_at_end();) {
     const OperationGroup group = read_group(reader);
-    add_operations(group.operations, group.allowed_outcomes.has_value());
+    add_operations(group.operations, group.allowed_outcomes.has_value(), group.commutes);
   }
 }
 
@@ -78,24 +92,37 @@ bool ReadWriteSet::may_use_interval(const KeyInterval& interval) const {
          });
 }
 
+bool ReadWriteSet::has_matching_key(const ReadWriteSet& other, const auto& predicate) const {
+  const bool is_smaller = keys_.size() <= other.keys_.size();
+  const auto& searched_keys = is_smaller ? other.keys_ : keys_;
+  return std::ranges::any_of(is_smaller ? keys_ : other.keys_, [&](const auto& key) {
+    if (is_smaller && !key.second.is_checked) return false;
+    const auto found = searched_keys.find(key.first);
+    return found != searched_keys.end() && (is_smaller || found->second.is_checked) &&
+           predicate(key.first, key.second.is_sharable && found->second.is_sharable);
+  });
+}
+
 bool ReadWriteSet::checks_key_of(const ReadWriteSet& other) const {
   if (!has_checked_key_ || other.is_empty()) return false;
   if (interval_) return other.may_use_interval(*interval_);
   if (other.interval_) return may_use_interval(*other.interval_);
   if (has_all_keys_ || other.has_all_keys_) return true;
-  if (keys_.size() <= other.keys_.size()) {
-    return std::ranges::any_of(
-        keys_, [&](const auto& key) { return key.second && other.keys_.contains(key.first); });
-  }
-  return std::ranges::any_of(other.keys_, [&](const auto& key) {
-    const auto found = keys_.find(key.first);
-    return found != keys_.end() && found->second;
+  return has_matching_key(other, [](uint64_t, bool is_shared) { return !is_shared; });
+}
+
+void ReadWriteSet::collect_shared_keys(const ReadWriteSet& other,
+                                       absl::flat_hash_set<uint64_t>& hashes) const {
+  if (!has_commuting_key_) return;
+  has_matching_key(other, [&](uint64_t hash, bool is_shared) {
+    if (is_shared) hashes.insert(hash);
+    return false;
   });
 }
 
-std::string ReadWriteSet::encode_read_write_set() const {
-  std::vector<std::pair<uint64_t, bool>> keys(keys_.begin(), keys_.end());
-  std::ranges::sort(keys);
+std::string ReadWriteSet::encode_read_write_set(bool shares_keys) const {
+  std::vector<std::pair<uint64_t, KeyUse>> keys(keys_.begin(), keys_.end());
+  std::ranges::sort(keys, {}, &std::pair<uint64_t, KeyUse>::first);
   std::string encoded;
   ByteWriter writer(encoded);
   writer.write_fixed<uint8_t>(interval_ ? kIntervalForm : uint8_t{has_all_keys_});
@@ -104,9 +131,10 @@ std::string ReadWriteSet::encode_read_write_set() const {
     writer.write_string(interval_->first_key);
     writer.write_string(interval_->last_key);
   }
-  for (const auto& [hash, is_checked] : keys) {
+  for (const auto& [hash, use] : keys) {
     writer.write_fixed(hash);
-    writer.write_fixed<uint8_t>(is_checked);
+    writer.write_fixed<uint8_t>((use.is_checked ? kCheckedFlag : 0) |
+                                (shares_keys && use.is_sharable ? kSharableFlag : 0));
   }
   return encoded;
 }
@@ -122,7 +150,8 @@ Result<ReadWriteSet> ReadWriteSet::decode_read_write_set(std::string_view encode
                                 std::string(reader.read_string())};
   while (!reader.is_at_end()) {
     const auto hash = reader.read_fixed<uint64_t>();
-    read_write_set.keys_[hash] = reader.read_fixed<uint8_t>() != 0;
+    const auto flags = reader.read_fixed<uint8_t>();
+    read_write_set.keys_[hash] = {(flags & kCheckedFlag) != 0, (flags & kSharableFlag) != 0};
   }
   if (!reader.has_failed()) return read_write_set;
   return make_error(ErrorCode::kInvalidArgument, "decode_footprint: malformed input: size={}",

@@ -36,8 +36,16 @@ void visit_fields(auto& codec, MessageOf<RowRejection> auto& value) {
   codec.code_fields(value.batch_index, value.key, value.outcome);
 }
 void visit_fields(auto& codec, MessageOf<TransactionReply> auto& value) {
-  codec.code_fields(value.state, value.timestamp, value.rejection, value.error, value.is_contended,
+  constexpr uint8_t kContendedFlag = 1;
+  constexpr uint8_t kReturnsRowFlag = 2;
+  uint8_t flags = (value.is_contended ? kContendedFlag : 0) |
+                  (value.returned_values.empty() ? 0 : kReturnsRowFlag);
+  codec.code_fields(value.state, value.timestamp, value.rejection, value.error, flags,
                     value.outcome_counts, value.outcomes);
+  if constexpr (requires { value.is_contended = true; })
+    value.is_contended = (flags & kContendedFlag) != 0;
+  if ((flags & kReturnsRowFlag) != 0) codec.code_fields(value.returned_values);
+  codec.require_condition(flags <= (kContendedFlag | kReturnsRowFlag));
   codec.require_condition(value.outcome_counts.size() <= OutcomeCounts::kOutcomeLimit);
 }
 

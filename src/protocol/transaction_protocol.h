@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/data/outcome_set.h"
+#include "common/feature.h"
 #include "common/transaction_id.h"
 #include "protocol/tserver_protocol.h"
 
@@ -19,6 +20,14 @@ inline constexpr RpcMethod kTransactionMethod{110};  ///< Requires PeerRole::kRe
 inline constexpr RpcMethod kDecisionMethod{111};     ///< The same, but under any load and catalog.
 inline constexpr RpcMethod kRecoveryMethod{112};     ///< Requires PeerRole::kServer.
 inline constexpr RpcMethod kCatalogPrepareMethod{113};  ///< Requires PeerRole::kAdmin, as DDL does.
+
+/// Coordinators then set OperationGroup::commutes, and reserve such keys as sharable.
+inline constexpr Feature kCommutingIncrementsFeature{.version = 7, .name = "commuting increments"};
+/// OperationGroup::returned_columns.
+inline constexpr Feature kReturnedRowsFeature{.version = 7, .name = "rows returned by a commit"};
+
+/// A tablet keeps TransactionReply::returned_values for retries, and rejects a row with more.
+inline constexpr size_t kMaxReturnedBytes = 16 << 10;
 
 /// A participant resolves a transaction whose coordinator has been unresponsive for this long.
 inline constexpr Duration kCoordinatorTimeout = std::chrono::milliseconds(700);
@@ -134,7 +143,8 @@ struct TransactionReply {
   /// error. kConflict means that another attempt may succeed.
   std::optional<RowRejection> rejection;
   std::optional<Error> error;
-  /// After kAbort with a reservation: older work on the reserved keys is unfinished.
+  /// After kAbort with a reservation: older work on the reserved keys is unfinished. After a
+  /// vote with kConflict: the result depends on other work that shares its keys.
   bool is_contended = false;
   /// With is_contended, see WorkQueue::count_preceding_reservations. It is not saved or sent.
   uint8_t preceding_reservation_count = 0;
@@ -142,6 +152,8 @@ struct TransactionReply {
   /// row with reports_row_outcomes.
   std::vector<uint64_t> outcome_counts;
   RowOutcomes outcomes;
+  /// If the row with returned_columns was inserted or updated: their new values, from write_value.
+  std::string returned_values;
   /// For a prepare with locks_all_keys: no row has changed after this timestamp. It is not saved,
   /// and may differ between replicas.
   Timestamp last_write_time;
@@ -189,13 +201,31 @@ struct OperationGroup {
   std::optional<OutcomeSet> allowed_outcomes;
   /// Runs from OperationEncoder.
   std::string_view operations;
+  /// Other writes that delete no row can make its outcomes unacceptable only by an overflow. So it
+  /// shares its keys with them. See tablet/apply/increment_bounds.h.
+  bool commutes = false;
+  /// Varint column IDs. Requires a kExecute step with only this group, which has one row.
+  std::string_view returned_columns;
+
+  /// Returns a copy with `other_operations`.
+  OperationGroup replace_operations(std::string_view other_operations) const {
+    OperationGroup group = *this;
+    group.operations = other_operations;
+    return group;
+  }
 };
+
+std::string encode_returned_columns(std::span<const ColumnId> columns);
+/// Errors: kInvalidArgument, and kSchemaMismatch for a column that `schema` lacks.
+Result<std::vector<ColumnId>> decode_returned_columns(const Schema& schema,
+                                                      std::string_view encoded);
 
 void append_group(std::string& output, const OperationGroup& group);
 /// Reads the next of concatenated groups. Marks `reader` failed if it is malformed.
 OperationGroup read_group(ByteReader& reader);
 /// For valid operations that a client encoded under an earlier schema. Returns kSchemaMismatch if
-/// they are unchecked although, with the columns that were added since, a row may be too large.
+/// they are unchecked or commute although, with the columns that were added since, a row may be too
+/// large.
 Result<void> validate_stale_group(const Schema& schema, const OperationGroup& group);
 
 }  // namespace nyala

@@ -216,6 +216,9 @@ class OperationEvaluator {
   /// Makes the sequence follow that of `predecessor`, which must be of the same store, and have
   /// needed no declaration and no second pass. The store may apply that one at any time.
   virtual void set_predecessor(std::shared_ptr<const OperationEvaluator> predecessor) = 0;
+  /// Makes each later evaluation with kInserted or kUpdated append the row's new values of
+  /// `columns` to `output`, with write_value. Requires columns of the schema, and no declaration.
+  virtual void set_returned_columns(std::span<const ColumnId> columns, std::string& output) = 0;
   /// The first pass may be a declaration. The evaluator then keeps only the changed cells that a
   /// later operation may read, and so needs fewer passes. Does not block.
   virtual void declare_operations(std::string_view operations) = 0;

@@ -361,6 +361,118 @@ TEST_F(TabletTransactionTest, answers_a_blocked_mark_after_the_votes_that_it_mis
             kCommitted);
 }
 
+class CommutingIncrementTest : public TabletTransactionTest {
+ protected:
+  static constexpr TransactionId kThirdId{ClientId{13}, 1};
+
+  /// An upsert of key 7.
+  static std::string encode_upsert(int64_t value, UpdateAction action = UpdateAction::kIncrement) {
+    WriteBatch batch{{.assignments = {{kCountColumn, action}}}, {1, {Column({}), Column({})}}};
+    batch.rows.columns[0].append_int64(7);
+    batch.rows.columns[1].append_int64(value);
+    std::string operations;
+    OperationEncoder(batch).append_run(operations, std::array{uint32_t{0}});
+    return operations;
+  }
+
+  static TabletStep make_step(const OperationGroup& group) {
+    std::string groups;
+    append_group(groups, group);
+    return {.operations = SharedBytes(std::move(groups))};
+  }
+
+  TransactionReply prepare_amount(TransactionId id, int64_t amount, bool commutes = true) {
+    const OutcomeSet outcomes{RowOutcome::kInserted, RowOutcome::kUpdated};
+    return *apply_step(kPrepare, id, now_,
+                       make_step({0, outcomes, encode_upsert(amount), commutes}))
+                .transaction;
+  }
+
+  CommandReply write_natively(const std::string& operations) {
+    ++sequence_;
+    return check_ok(
+        apply_command(WriteCommand{{ClientId{1}, sequence_, sequence_, 0, now_}, 1, operations}));
+  }
+
+  static void expect_failed_bound(const TransactionReply& vote) {
+    EXPECT_EQ(vote.state, kAborted);
+    EXPECT_EQ(vote.error.value_or(Error{}).code, ErrorCode::kConflict);
+    EXPECT_TRUE(vote.is_contended);
+    EXPECT_FALSE(vote.rejection);
+  }
+
+  int64_t read_count() {
+    const std::string columns = encode_returned_columns({{kCountColumn}});
+    const TransactionId id{ClientId{99}, ++sequence_};
+    apply_step(kExecute, id, now_,
+               make_step({.operations = encode_upsert(0), .returned_columns = columns}));
+    execute_blocked_work();
+    flush_and_reopen_state();
+    const CommandReply retry = apply_step(kExecute, id, now_);
+    ByteReader reader(retry.transaction->returned_values);
+    return std::get<int64_t>(read_value(reader));
+  }
+
+  uint64_t sequence_ = 0;
+};
+
+TEST_F(CommutingIncrementTest, prepares_increments_together_up_to_the_limit_of_the_type) {
+  write_natively(encode_upsert(INT64_MAX - 10));
+  ASSERT_EQ(prepare_amount(kFirstId, 4).state, kPrepared);
+  flush_and_reopen_state();
+  const TransactionReply vote = prepare_amount(kSecondId, 6);
+  ASSERT_EQ(vote.state, kPrepared);
+  expect_failed_bound(prepare_amount(kThirdId, 1));
+  apply_step(kAbort, kThirdId, now_);
+  EXPECT_FALSE(prepare_amount({kThirdId.coordinator_id, 2}, 0, false).is_contended);
+
+  apply_step(kCommit, kSecondId, vote.timestamp);
+  apply_step(kCommit, kFirstId, now_);
+  execute_blocked_work();
+  EXPECT_EQ(read_count(), INT64_MAX);
+  EXPECT_EQ(prepare_amount({kThirdId.coordinator_id, 3}, 1).rejection.value().outcome,
+            RowOutcome::kOverflow);
+}
+
+TEST_F(CommutingIncrementTest, does_not_count_on_an_undecided_decrement) {
+  write_natively(encode_upsert(INT64_MIN + 5));
+  ASSERT_EQ(prepare_amount(kFirstId, 5).state, kPrepared);
+  expect_failed_bound(prepare_amount(kSecondId, -6));
+}
+
+TEST_F(CommutingIncrementTest, bounds_an_unchecked_assignment_of_the_same_cell) {
+  const auto prepare_assignment = [&](TransactionId id, int64_t value) {
+    return *apply_step(kPrepare, id, now_,
+                       make_step({.operations = encode_upsert(value, UpdateAction::kSet)}))
+                .transaction;
+  };
+  ASSERT_EQ(prepare_amount(kFirstId, 5).state, kPrepared);
+  EXPECT_EQ(prepare_assignment(kSecondId, INT64_MAX - 5).state, kPrepared);
+  expect_failed_bound(prepare_assignment(kThirdId, INT64_MAX - 4));
+}
+
+TEST_F(CommutingIncrementTest, parks_a_write_behind_only_the_votes_that_have_not_counted_it) {
+  write_natively(encode_upsert(INT64_MAX - 10));
+  const Timestamp first_time = prepare_amount(kFirstId, 4).timestamp;
+  ASSERT_TRUE(write_natively(encode_upsert(3)).is_deferred);
+  flush_and_reopen_state();
+  expect_failed_bound(prepare_amount(kThirdId, 4));
+  apply_step(kAbort, kThirdId, now_);
+  ASSERT_EQ(prepare_amount(kSecondId, 3).state, kPrepared);
+  // Before either transaction, this write would make that one overflow.
+  ASSERT_TRUE(write_natively(encode_upsert(6)).is_deferred);
+  const LogIndex last_write_index = state_->get_summary().applied_index;
+
+  apply_step(kCommit, kFirstId, first_time);
+  execute_blocked_work();
+  EXPECT_EQ(state_->get_transactions().get_queue().get_parked_work().size(), 1);
+  apply_step(kCommit, kSecondId, now_ + 1);
+  const std::vector<DeferredResult> results = execute_blocked_work();
+  ASSERT_EQ(results.back().index, last_write_index);
+  EXPECT_EQ(results.back().result->outcomes, RowOutcomes{RowOutcome::kOverflow});
+  EXPECT_EQ(read_count(), INT64_MAX);
+}
+
 TEST_F(TabletTransactionTest, does_not_let_younger_votes_starve_a_parked_write) {
   const Timestamp prepare_time = prepare_increment(kFirstId, now_, 1).timestamp;
   const WriteIdentity identity{ClientId{1}, 1, 1, 0, now_};

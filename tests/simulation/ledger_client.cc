@@ -51,6 +51,8 @@ LedgerClient::LedgerClient(ClientProcess& process, ClientOptions options)
       follow_up_session_(follow_up_client_.create_session()),
       session_(client_.create_session()),
       transaction_(client_.create_transaction()) {
+  if (workload_.counter_table.table)
+    counter_writer_.emplace(process, [this](const Error& error) { check_error("commit", error); });
   schedule_operation();
 }
 

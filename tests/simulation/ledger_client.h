@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "simulation/counter_writer.h"
 #include "simulation/workload.h"
 
 namespace nyala::simulation {
@@ -55,6 +56,7 @@ class LedgerClient {
   std::unique_ptr<WriteSession> session_;
   std::unique_ptr<Transaction> transaction_;
   std::deque<Batch> batches_;
+  std::optional<CounterWriter> counter_writer_;
   /// Counts the commits, so that a delayed disturbance does not hit a later one.
   uint64_t finished_commit_count_ = 0;
 };

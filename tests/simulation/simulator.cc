@@ -116,6 +116,7 @@ class Simulator {
     RETURN_IF_ERROR(create_table());
     RETURN_IF_ERROR(create_query_tables());
     RETURN_IF_ERROR(create_versioned_table());
+    RETURN_IF_ERROR(create_counter_table());
     for (size_t index = 0; index < scenario_.client_count; ++index) {
       clients_.emplace_back(workload_, fmt::format("client{}", index), client_options_, false);
     }
@@ -294,6 +295,16 @@ class Simulator {
                      run_operation<TableHandle>("the creation of a table", [&](auto on_result) {
                        process_->client.create_table(make_versioned_table(scenario_, random),
                                                      on_result);
+                     }));
+    return {};
+  }
+
+  Result<void> create_counter_table() {
+    if (!workload_.ledger.is_enabled || hash_bytes("counters", scenario_.simulation.seed) % 2 == 0)
+      return {};
+    ASSIGN_OR_RETURN(workload_.counter_table.table,
+                     run_operation<TableHandle>("the creation of a table", [&](auto on_result) {
+                       process_->client.create_table(make_counter_table(scenario_), on_result);
                      }));
     return {};
   }

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -29,6 +30,20 @@ struct VersionedTable {
   /// The highest versions by key.
   std::map<int64_t, int64_t> acknowledged_versions;
   std::map<int64_t, int64_t> sent_deletions;
+};
+
+/// See counter_writer.h.
+struct CounterTable {
+  struct Row {
+    /// The increments that are known to have applied, and those that may have.
+    int64_t acknowledged_count = 0;
+    int64_t possible_count = 0;
+    std::set<int64_t> returned_tickets;
+  };
+
+  /// Null unless the seed has such a table.
+  TableHandle table;
+  std::map<int64_t, Row> rows;
 };
 
 struct Workload {
@@ -68,6 +83,7 @@ struct Workload {
   History history;
   Ledger ledger;
   VersionedTable versioned_table;
+  CounterTable counter_table;
   /// Per key, the writes that are in flight or have an unknown outcome.
   std::vector<uint32_t> unresolved_write_counts;
   /// Every latest snapshot that is requested from now on is at or above this.

@@ -24,6 +24,8 @@ and 5.1 to 5.3 s instead of 6.6 in 300. Each still takes four log entries in seq
 In seed 106004938, a contended commit with a timeout of 2 s also failed behind a broken link. Its log suggests that it spent 1 s on its own rerouting, and then waited for
 a commit whose client was rerouting. `contended_commits_wait_for_at_most_one_rerouting_per_client` in `tests/scenario/client/rerouting_test.cc` bounds that sum.
 
+Increments no longer wait for each other: see [hot counters](../../design/hot-counters.md). The case remains for other checked writes, such as a compare-and-set.
+
 **Cost.** If many older reservations end at once, the next commit notices that after up to 350 ms instead of 100 ms.
 
 **Test.** `a_long_queue_for_the_same_rows_does_not_time_out` in `tests/scenario/client/transaction_test.cc`, in simulated time.

@@ -9,17 +9,28 @@
 #include "client/write/batch_preparation.h"
 #include "client/write/operation_division.h"
 #include "common/check.h"
+#include "common/version_gate.h"
 
 namespace nyala::client_internal {
 namespace {
 
-bool needs_check(const Schema& schema, std::string_view operations, OutcomeSet allowed_outcomes) {
+/// Sets the allowed_outcomes and commutes of `group`, if its operations can have another outcome.
+void choose_checks(const Schema& schema, OutcomeSet allowed_outcomes, bool may_commute,
+                   OperationGroup& group) {
   OperationReader reader;
-  reader.reset_input(operations);
-  while (reader.advance_run()) {
-    if (!allowed_outcomes.has_all(find_possible_outcomes(schema, reader))) return true;
+  for (reader.reset_input(group.operations); reader.advance_run();) {
+    const OutcomeSet outcomes = find_possible_outcomes(schema, reader);
+    if (!allowed_outcomes.has_all(outcomes)) group.allowed_outcomes = allowed_outcomes;
+    const WriteSpec& spec = reader.get_spec();
+    OutcomeSet tolerated_outcomes = allowed_outcomes;
+    tolerated_outcomes.add_outcome(RowOutcome::kOverflow);
+    // No work that shares a key deletes its row.
+    if (!spec.inserted_by) tolerated_outcomes.add_outcome(RowOutcome::kNotFound);
+    may_commute &= can_share_keys(spec) && !schema.version_column &&
+                   outcomes.has_outcome(RowOutcome::kOverflow) &&
+                   tolerated_outcomes.has_all(outcomes);
   }
-  return false;
+  group.commutes = may_commute && group.allowed_outcomes;
 }
 
 /// True if the tablet has only rows, and has received none of them.
@@ -50,7 +61,8 @@ SharedBytes BufferedTablet::get_last_chunk() const {
   return chunks.empty() ? SharedBytes() : SharedBytes(nullptr, chunks.front());
 }
 
-std::string BufferedTablet::encode_read_write_set(bool reserves_all_keys, bool keeps_rows) const {
+std::string BufferedTablet::encode_read_write_set(bool reserves_all_keys, bool keeps_rows,
+                                                  bool shares_keys) const {
   ReadWriteSet read_write_set;
   const bool checks_all_keys = locks_all_keys() || (reserves_all_keys && has_checked_rows);
   if (keeps_rows && staged_chunk_count != 0 && chunks.empty() && !reserves_all_keys && !is_locked &&
@@ -61,7 +73,7 @@ std::string BufferedTablet::encode_read_write_set(bool reserves_all_keys, bool k
   } else {
     read_write_set.add_groups(get_last_chunk().get_view());
   }
-  return read_write_set.encode_read_write_set();
+  return read_write_set.encode_read_write_set(shares_keys);
 }
 
 // A native transaction's rows all move to the successor of a truncated tablet, in their order.
@@ -115,7 +127,7 @@ void TransactionBuffer::add_divided_tablets(BufferedTablet buffered) {
       for (const auto& [part, divided_chunk, rows] :
            std::views::zip(parts, divided_chunks, divided)) {
         if (rows.row_numbers.empty()) continue;
-        append_group(divided_chunk, {group.batch_index, group.allowed_outcomes, rows.operations});
+        append_group(divided_chunk, group.replace_operations(rows.operations));
         part.has_checked_rows |= group.allowed_outcomes.has_value();
         first_row += rows.row_numbers.size();
         if (row_count_ > kMaxReportedRowCount) continue;
@@ -185,12 +197,14 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
                       "max_bytes={}. Divide it, or write without atomicity",
                       row_count, size_bytes, kMaxTransactionRowCount, kMaxTransactionBytes);
   }
+  const bool may_commute =
+      context_.environment.get_version_gate().is_feature_enabled(kCommutingIncrementsFeature);
   for (const PendingWrite& write : submission.writes) {
     BufferedTablet& tablet = find_or_add_tablet(submission.routes, *write.tablet);
     OperationGroup group{.batch_index = batch_count_,
                          .operations = submission.get_operations(write)};
-    if (needs_check(newest.schema, group.operations, allowed_outcomes))
-      group.allowed_outcomes = allowed_outcomes;
+    choose_checks(newest.schema, allowed_outcomes, may_commute, group);
+    has_commuting_rows_ |= group.commutes;
     add_group(tablet, group);
     if (row_count > kMaxReportedRowCount) continue;
     for (const uint32_t row :
@@ -290,7 +304,7 @@ void TransactionBuffer::route_rows_again(const BufferedTablet& buffered) {
       for (const auto& [index, part] : *parts) {
         BufferedTablet& tablet = find_or_add_tablet(routes, *routes->tablets[index]);
         tablet.schema_version = std::min(tablet.schema_version, buffered.schema_version);
-        add_group(tablet, {group.batch_index, group.allowed_outcomes, part.operations});
+        add_group(tablet, group.replace_operations(part.operations));
         first_row += part.row_numbers.size();
         if (row_count_ > kMaxReportedRowCount) continue;
         for (const uint32_t row : part.row_numbers)
@@ -344,8 +358,40 @@ void TransactionBuffer::clear_rows() {
   positions_.clear();
   owners_.clear();
   batch_count_ = 0;
-  has_mark_request_ = false;
+  has_mark_request_ = has_commuting_rows_ = false;
   row_count_ = total_bytes_ = buffered_bytes_ = 0;
+}
+
+void TransactionBuffer::update_groups(const std::function<void(OperationGroup&)>& update_group) {
+  for (BufferedTablet& tablet : tablets_) {
+    for (std::string& chunk : tablet.chunks) {
+      const std::string old_chunk = std::exchange(chunk, {});
+      for (ByteReader reader(old_chunk); !reader.is_at_end();) {
+        OperationGroup group = read_group(reader);
+        update_group(group);
+        append_group(chunk, group);
+      }
+      buffered_bytes_ += chunk.size() - old_chunk.size();
+      total_bytes_ += chunk.size() - old_chunk.size();
+    }
+  }
+}
+
+void TransactionBuffer::disable_commutation() {
+  if (std::exchange(has_commuting_rows_, false))
+    update_groups([](OperationGroup& group) { group.commutes = false; });
+}
+
+Result<void> TransactionBuffer::set_returned_columns(std::span<const ColumnId> columns) {
+  RETURN_IF_ERROR(context_.environment.get_version_gate().check_feature(kReturnedRowsFeature));
+  if (row_count_ > 1 || tablets_.size() > row_count_ || has_staged_chunks()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "returned_columns requires one row that is not staged: row_count={}",
+                      row_count_);
+  }
+  const std::string encoded = encode_returned_columns(columns);
+  update_groups([&](OperationGroup& group) { group.returned_columns = encoded; });
+  return {};
 }
 
 void TransactionBuffer::mark_chunk_staged(BufferedTablet& tablet) {

@@ -42,7 +42,8 @@ struct BufferedTablet {
   SharedBytes get_last_chunk() const;
   /// Returns the ReadWriteSet to reserve for another attempt, which with `keeps_rows` has the same
   /// rows. Requires at most one chunk.
-  std::string encode_read_write_set(bool reserves_all_keys, bool keeps_rows) const;
+  std::string encode_read_write_set(bool reserves_all_keys, bool keeps_rows,
+                                    bool shares_keys) const;
 };
 
 class TransactionBuffer {
@@ -66,6 +67,10 @@ class TransactionBuffer {
   bool divide_tablets();
   /// True if divide_tablets would return true.
   bool has_divisible_tablet() const;
+  /// Makes the increments lock their keys, so that their votes are exact.
+  void disable_commutation();
+  /// See CommitOptions::returned_columns.
+  Result<void> set_returned_columns(std::span<const ColumnId> columns);
   /// Records that the first chunk of a tablet has been staged.
   void mark_chunk_staged(BufferedTablet& tablet);
   std::vector<BufferedTablet>& get_tablets() { return tablets_; }
@@ -77,6 +82,7 @@ class TransactionBuffer {
   uint64_t get_row_count() const { return row_count_; }
   size_t get_buffered_bytes() const { return buffered_bytes_; }
   bool has_mark_request() const { return has_mark_request_; }
+  bool has_commuting_rows() const { return has_commuting_rows_; }
   bool has_staged_chunks() const { return total_bytes_ != buffered_bytes_; }
   /// True if the buffered rows do not fit the prepare entries, or should not be sent repeatedly.
   bool has_chunks_to_stage() const;
@@ -95,6 +101,8 @@ class TransactionBuffer {
   void route_rows_again(const BufferedTablet& buffered);
   /// The caller appends the group's rows to BufferedTablet::row_indexes.
   void add_group(BufferedTablet& tablet, const OperationGroup& group);
+  /// Calls `update_group` for each group that is not staged, and encodes the result.
+  void update_groups(const std::function<void(OperationGroup&)>& update_group);
   /// Calls `update_tablet` for each tablet that `table` lists, after adding it if necessary.
   void update_tablets(const TableHandle& table,
                       const std::function<void(BufferedTablet&)>& update_tablet);
@@ -109,6 +117,7 @@ class TransactionBuffer {
   std::map<TableId, std::vector<WrittenDefinition>> definitions_;
   uint32_t batch_count_ = 0;
   bool has_mark_request_ = false;
+  bool has_commuting_rows_ = false;
   /// The Router::get_division_count at the last divide_tablets.
   uint64_t division_count_ = 0;
   uint64_t row_count_ = 0;

@@ -173,6 +173,10 @@ OperationId TransactionCoordinator::start_call(Callback<CommitResult> on_result,
                   fmt::format("too many rows for reports_row_outcomes: row_count={} limit={}",
                               buffer_.get_row_count(), kMaxReportedRowCount)};
   }
+  if (!error && !call_->options.returned_columns.empty()) {
+    if (Result<void> set = buffer_.set_returned_columns(call_->options.returned_columns); !set)
+      error = std::move(set).error();
+  }
   const Duration timeout = call_->options.timeout.value_or(context_.options.default_timeout);
   start_deadline_timer(timeout + kRowAllowance * buffer_.get_row_count());
   if (is_commit) schedule_progress_query();
@@ -662,6 +666,7 @@ void TransactionCoordinator::handle_rejection(const Error& error) {
   const bool is_conflict = rejection_ && error.code == ErrorCode::kConflict;
   if (!is_conflict && error.code != ErrorCode::kTransactionFenced) return handle_step_error(error);
   if (call_->interruption) return fail_call(std::unexpected(*call_->interruption));
+  if (is_conflict && rejection_->second.is_contended) buffer_.disable_commutation();
   retry_attempt(is_conflict);
 }
 
@@ -753,6 +758,8 @@ CommitResult TransactionCoordinator::make_commit_result() {
       result.outcome_counts.add_rows(static_cast<RowOutcome>(outcome),
                                      reply.outcome_counts[outcome]);
     }
+    for (ByteReader reader(reply.returned_values); !reader.is_at_end();)
+      result.returned_values.push_back(read_value(reader));
     if (!call_->options.reports_row_outcomes) continue;
     for (const auto [row, outcome] :
          std::views::zip(buffer_.get_tablets()[position].row_indexes, reply.outcomes)) {
@@ -778,7 +785,8 @@ void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_ch
                          reserves_all_keys = call_->options.reserves_all_keys](uint32_t position,
                                                                                TabletStep& step) {
       step.operations = SharedBytes(buffer_.get_tablets()[position].encode_read_write_set(
-          reserves_all_keys, keeps_staged_chunks));
+          reserves_all_keys, keeps_staged_chunks,
+          keeps_staged_chunks && buffer_.has_commuting_rows()));
     };
   }
   send_step(buffer_.make_tablet_set(), std::move(options),

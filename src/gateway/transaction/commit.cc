@@ -228,7 +228,8 @@ std::map<Oid, TableHandle> omit_rolled_back_tables(std::span<const WriteChunk* c
 std::optional<CommitResult> send_commit(WriteBuffer& buffer,
                                         std::span<const WriteChunk* const> chunks, DdlCommit ddl,
                                         std::optional<Duration> attempt_duration,
-                                        CommitMode mode = CommitMode::kDefault) {
+                                        CommitMode mode = CommitMode::kDefault,
+                                        std::span<const ColumnId> returned_columns = {}) {
   const bool has_only_marks = mode == CommitMode::kOnlyMarks;
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
   if (has_ddl) reserve_loaded_tablets(buffer);
@@ -267,6 +268,7 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
            .lock_timeout = get_table_wait(),
            .on_lock_wait = record_table_wait,
            .reports_row_outcomes = mode == CommitMode::kReportOutcomes,
+           .returned_columns = {std::from_range, returned_columns},
            .reserves_rejected_keys = attempt_duration || reserves_all_keys,
            .reserves_all_keys = reserves_all_keys,
            .reservation_duration = reservation_duration,
@@ -339,14 +341,17 @@ bool wait_for_row(const TableHandle& table, const std::string& key) {
 std::optional<CommitResult> send_commit_marking_errors(WriteBuffer& buffer,
                                                        std::span<const WriteChunk* const> chunks,
                                                        DdlCommit ddl,
-                                                       std::optional<Duration> attempt_duration) {
+                                                       std::optional<Duration> attempt_duration,
+                                                       std::span<const ColumnId> returned_columns) {
   const bool has_ddl = ddl.decide_in_catalog != nullptr;
   std::set<std::pair<Oid, std::string>> marked_rows;
   bool has_waited = false;
   while (marked_rows.size() < kMaxMarkedErrorCount) {
-    auto result = send_commit(buffer, chunks, std::exchange(ddl, {}), attempt_duration);
+    auto result = send_commit(buffer, chunks, std::exchange(ddl, {}), attempt_duration,
+                              CommitMode::kDefault, returned_columns);
     if (!result || !result->rejected_row) return result;
     const RejectedRow& row = *result->rejected_row;
+    if (row.outcome == RowOutcome::kRowTooLarge && !returned_columns.empty()) return std::nullopt;
     const WriteChunk& chunk = *chunks[row.batch_index];
     // Of two inserts of a key, one gets 23505 instead of 40001 if the other commits.
     if (row.outcome == RowOutcome::kConflict && chunk.role == ChunkRole::kOperation &&
@@ -371,11 +376,15 @@ std::optional<CommitResult> send_commit_marking_errors(WriteBuffer& buffer,
 }  // namespace
 
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
-                                          std::optional<Duration> attempt_duration) {
+                                          std::optional<Duration> attempt_duration,
+                                          ReturnedRow* returned_row) {
   absl::Cleanup clear_after_error = release_reserved_keys;
+  const auto returned_columns =
+      returned_row != nullptr ? returned_row->get_columns() : std::span<const ColumnId>();
+  if (!returned_columns.empty() && buffer.get_row_count() != 1) return std::nullopt;
   const SpillVector<const WriteChunk*> chunks = order_chunks(buffer);
-  const std::optional<CommitResult> result =
-      send_commit_marking_errors(buffer, chunks, std::move(ddl), attempt_duration);
+  std::optional<CommitResult> result = send_commit_marking_errors(
+      buffer, chunks, std::move(ddl), attempt_duration, returned_columns);
   if (!result) return std::nullopt;
   const std::optional<RejectedRow>& rejected = result->rejected_row;
   if (rejected && !is_conflict(*chunks[rejected->batch_index], rejected->outcome,
@@ -399,6 +408,7 @@ std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
   }
   record_commit_timestamp(result->commit_timestamp);
   get_transaction().get_marks().record_commit(result->commit_timestamp);
+  if (returned_row != nullptr) returned_row->set_values(std::move(result->returned_values));
   return result->outcome_counts.get_applied_count();
 }
 

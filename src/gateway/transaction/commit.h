@@ -6,15 +6,18 @@
 #include "gateway/transaction/buffer/write_buffer.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/pending_ddl.h"
+#include "gateway/transaction/returned_row.h"
 
 namespace nyala {
 
 /// Returns the number of operations that changed a row, or nothing after a conflict: a row no
 /// longer has the outcome or the values that the transaction saw. An exception means no effect,
 /// unless its SQLSTATE is 40003. If a conflict is followed by another attempt, `attempt_duration`
-/// is how long this one has taken, and the conflicting keys are then reserved.
+/// is how long this one has taken, and the conflicting keys are then reserved. It is also a
+/// conflict if the tablet cannot return the columns of `returned_row`.
 std::optional<uint64_t> commit_atomically(WriteBuffer& buffer, DdlCommit ddl,
-                                          std::optional<Duration> attempt_duration);
+                                          std::optional<Duration> attempt_duration,
+                                          ReturnedRow* returned_row = nullptr);
 
 /// The same for a buffer that has only operations. Returns their outcomes, or nothing if a tablet
 /// has rejected one or its range was dropped.

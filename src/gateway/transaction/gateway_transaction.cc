@@ -59,6 +59,7 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* single_write) {
   is_attempt_running_ = is_retriable_ = true;
   attempt_start_time_ = std::chrono::steady_clock::now();
   single_write_ = single_write;
+  returned_row_.begin_attempt();
   has_conflict_ = must_retry_ = false;
   rolled_back_.clear_writes();
   conflicts_.clear_writes();
@@ -68,6 +69,7 @@ void GatewayTransaction::begin_attempt(const PlannedStmt* single_write) {
 void GatewayTransaction::end_attempts() {
   is_attempt_running_ = is_retriable_ = false;
   single_write_ = nullptr;
+  returned_row_.end_attempts();
   if (std::exchange(has_reserved_keys_, false)) release_reserved_keys();
 }
 
@@ -182,7 +184,7 @@ std::optional<uint64_t> GatewayTransaction::send_changes() {
     return applied_count;
   }
   const std::optional<uint64_t> applied_count =
-      commit_atomically(writes_, {}, get_attempt_duration());
+      commit_atomically(writes_, {}, get_attempt_duration(), &returned_row_);
   has_conflict_ = has_reserved_keys_ = is_retriable_ && !applied_count;
   return applied_count;
 }

@@ -11,6 +11,7 @@
 #include "gateway/transaction/buffer/write_buffer.h"
 #include "gateway/transaction/commit_guard.h"
 #include "gateway/transaction/pending_ddl.h"
+#include "gateway/transaction/returned_row.h"
 #include "gateway/transaction/rolled_back_writes.h"
 #include "gateway/transaction/row_locks.h"
 #include "gateway/transaction/statement_marks.h"
@@ -58,6 +59,7 @@ class GatewayTransaction {
   RowLocks& get_row_locks() { return row_locks_; }
   StatementMarks& get_marks() { return marks_; }
   TableReservation& get_reservation() { return reservation_; }
+  ReturnedRow& get_returned_row() { return returned_row_; }
   PendingDdl& get_ddl() const { return ddl_; }
   TransactionSnapshots& get_snapshots() { return snapshots_; }
   bool has_changes() const {
@@ -146,6 +148,7 @@ class GatewayTransaction {
   RowLocks row_locks_{writes_};
   RolledBackWrites rolled_back_{writes_};
   StatementMarks marks_;
+  ReturnedRow returned_row_;
   uint64_t value_read_count_ = 0;
   TransactionSnapshots snapshots_;
   std::vector<RunningWrite*> running_writes_;

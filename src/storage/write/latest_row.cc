@@ -3,7 +3,7 @@
 namespace nyala::storage {
 
 Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperation& operation,
-                            LoadMode mode) {
+                            LoadMode mode, ColumnSpan other_columns) {
   const auto [block, row] = operation.location;
   const ColumnSpan columns = operation.plan->input_columns;
   const StoredCells* cells = operation.stored_cells;
@@ -12,6 +12,9 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperati
   while (true) {
     RETURN_IF_ERROR(load_slots(state, lock, *block, mode));
     absl::InlinedVector<const ColumnInfo*, 8> needed(columns.begin(), columns.end());
+    for (const ColumnInfo* column : other_columns) {
+      if (!std::ranges::contains(needed, column)) needed.push_back(column);
+    }
     if (block->summary.deleted_row_count != 0) {
       needed.push_back(&state.layout->get_deleted_column());
     }

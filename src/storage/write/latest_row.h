@@ -7,9 +7,10 @@
 namespace nyala::storage {
 
 /// Loads the pages that is_row_live needs, and those that read_latest_cell needs for the plan's
-/// input columns.
+/// input columns and for `other_columns`.
 Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperation& operation,
-                            LoadMode mode) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
+                            LoadMode mode, ColumnSpan other_columns = {})
+    ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
 [[gnu::always_inline]] inline ValueView read_latest_cell(const RowOperation& operation,
                                                          const ColumnInfo& column) {

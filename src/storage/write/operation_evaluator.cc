@@ -47,6 +47,11 @@ class Evaluator final : public OperationEvaluator {
   void set_predecessor(std::shared_ptr<const OperationEvaluator> predecessor) override {
     predecessor_ = std::static_pointer_cast<const Evaluator>(std::move(predecessor));
   }
+  void set_returned_columns(std::span<const ColumnId> columns, std::string& output) override {
+    for (const ColumnId id : columns)
+      returned_columns_.push_back(state_->get_writer_layout()->find_column(id));
+    returned_values_ = &output;
+  }
   void declare_operations(std::string_view operations) override;
   Result<bool> evaluate_operations(std::string_view operations, bool may_block,
                                    std::vector<RowOutcome>& outcomes) override {
@@ -73,6 +78,9 @@ class Evaluator final : public OperationEvaluator {
   Result<RowOutcome> evaluate_row(StoreLock& lock, const RowOperation& operation,
                                   RowDecision& decision, LoadMode mode)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_->mutex);
+  void append_returned_values(const RowOperation& operation, RowOutcome outcome,
+                              const RowDecision& decision,
+                              absl::FunctionRef<ValueView(const ColumnInfo&)> read_cell);
   size_t get_limit_bytes() const;
   size_t get_max_key_count() const { return get_limit_bytes() / RepeatedKeyFilter::kBytesPerKey; }
   /// Returns the size of changed_rows_ relative to its limit.
@@ -103,6 +111,8 @@ class Evaluator final : public OperationEvaluator {
   HashRange evaluated_range_;
   /// The columns that a declared operation reads.
   absl::flat_hash_set<ColumnId> input_columns_;
+  std::vector<const ColumnInfo*> returned_columns_;
+  std::string* returned_values_ = nullptr;
   std::map<size_t, Error> errors_;
   RepeatedKeyFilter filter_;
   absl::flat_hash_map<std::string, ChangedRow> changed_rows_;
@@ -283,7 +293,7 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
   const RowOutcome origin = changed != nullptr ? changed->origin : RowOutcome::kUpdated;
   bool is_live = origin == RowOutcome::kInserted;
   if (origin == RowOutcome::kUpdated && operation.location) {
-    RETURN_IF_ERROR(load_row_pages(*state_, lock, operation, mode));
+    RETURN_IF_ERROR(load_row_pages(*state_, lock, operation, mode, returned_columns_));
     if (mode == LoadMode::kCachedOnly && has_long_cell(layout, operation)) {
       return make_not_cached_error();
     }
@@ -296,13 +306,34 @@ Result<RowOutcome> Evaluator::evaluate_row(StoreLock& lock, const RowOperation& 
     return origin == RowOutcome::kInserted ? column.default_value
                                            : read_latest_cell(operation, column);
   };
-  if (is_live) return decision.decide_live_row(layout, operation, read_cell);
-  if (operation.plan->version_column != nullptr) {
-    const std::optional<RowOutcome> outcome = decide_by_tombstone(
-        layout, operation, tombstone_time_, changed != nullptr || operation.location, read_cell);
-    if (outcome) return *outcome;
+  std::optional<RowOutcome> outcome;
+  if (is_live) {
+    outcome = decision.decide_live_row(layout, operation, read_cell);
+  } else if (operation.plan->version_column != nullptr) {
+    outcome = decide_by_tombstone(layout, operation, tombstone_time_,
+                                  changed != nullptr || operation.location, read_cell);
   }
-  return decision.decide_absent_row(layout, operation, last_write_, state_->deleted_rows);
+  if (!outcome)
+    outcome = decision.decide_absent_row(layout, operation, last_write_, state_->deleted_rows);
+  if (returned_values_ != nullptr) append_returned_values(operation, *outcome, decision, read_cell);
+  return *outcome;
+}
+
+void Evaluator::append_returned_values(const RowOperation& operation, RowOutcome outcome,
+                                       const RowDecision& decision,
+                                       absl::FunctionRef<ValueView(const ColumnInfo&)> read_cell) {
+  if (outcome != RowOutcome::kInserted && outcome != RowOutcome::kUpdated) return;
+  const ColumnLayout& layout = *state_->get_writer_layout();
+  const std::vector<WritePlan::Action>& updates = operation.plan->updates;
+  ByteWriter writer(*returned_values_);
+  for (const ColumnInfo* column : returned_columns_) {
+    const auto update = std::ranges::find(updates, column, &WritePlan::Action::column);
+    write_value(writer, outcome == RowOutcome::kInserted
+                            ? *decision.get_inserted_values()[layout.get_index(*column)]
+                        : update != updates.end()
+                            ? decision.get_updated_value(operation, update - updates.begin())
+                            : read_cell(*column));
+  }
 }
 
 void Evaluator::add_tombstone_cells(const RowOperation& operation,

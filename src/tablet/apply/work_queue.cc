@@ -37,6 +37,14 @@ bool excludes_work(const Work& reservation, const Work& work) {
   return has_precedence(reservation, work) && are_conflicting(reservation, work);
 }
 
+/// True if `voter` shares a checked key with `work`, and its vote has not counted that work.
+bool precedes_sharing_work(Timestamp prepare_time, const Work& voter, const Work& work) {
+  if (prepare_time > work.prepare_time || !voter.has_commuting_keys()) return false;
+  absl::flat_hash_set<uint64_t> hashes;
+  voter.get_read_write_set().collect_shared_keys(work.get_read_write_set(), hashes);
+  return !hashes.empty();
+}
+
 }  // namespace
 
 Work make_transaction_work(const TransactionHeader& header) {
@@ -66,6 +74,11 @@ const ReadWriteSet& Work::get_read_write_set() const {
 bool Work::has_checked_keys() const {
   return locks_all_keys || body.has_checked_rows || body.removes_tablet ||
          reserved_keys.get_size() != 0;
+}
+
+bool Work::has_commuting_keys() const {
+  return body.has_checked_rows && body.staged_chunk_count == 0 &&
+         get_read_write_set().has_commuting_key();
 }
 
 size_t Work::get_memory_bytes() const {
@@ -138,8 +151,11 @@ uint8_t WorkQueue::count_preceding_reservations(const Work& work) const {
 }
 
 bool WorkQueue::is_locked_out(const Work& work) const {
-  return std::ranges::any_of(prepared_ | std::views::values,
-                             [&](const Work& voter) { return checks_key_of(voter, work); }) ||
+  const auto is_locked_by = [&](const auto& entry) {
+    const auto& [prepare_time, voter] = entry;
+    return checks_key_of(voter, work) || precedes_sharing_work(prepare_time, voter, work);
+  };
+  return std::ranges::any_of(prepared_, is_locked_by) ||
          std::ranges::any_of(reservations_ | std::views::values, [&](const Work& reservation) {
            return reserves_key_of(reservation, work);
          });
@@ -147,9 +163,12 @@ bool WorkQueue::is_locked_out(const Work& work) const {
 
 void WorkQueue::add_local_work(Timestamp timestamp, Work work) {
   memory_bytes_ += work.get_memory_bytes();
+  if (std::ranges::any_of(prepared_ | std::views::values, &Work::has_commuting_keys))
+    work.prepare_time = timestamp;
   if (is_locked_out(work)) {
     parked_.push_back(std::move(work));
   } else {
+    work.prepare_time = {};
     ordered_.emplace_hint(ordered_.end(), Position{timestamp, {}}, std::move(work));
   }
 }
@@ -191,6 +210,7 @@ void WorkQueue::resume_parked_work(Timestamp timestamp) {
       ++work;
       continue;
     }
+    work->prepare_time = {};
     ordered_.emplace(Position{timestamp, {}}, std::move(*work));
     work = parked_.erase(work);
   }
@@ -210,6 +230,20 @@ Work WorkQueue::take_executable_work() {
   auto entry = ordered_.extract(ordered_.begin());
   memory_bytes_ -= entry.mapped().get_memory_bytes();
   return std::move(entry.mapped());
+}
+
+absl::flat_hash_set<uint64_t> WorkQueue::find_shared_keys(const Work& work) const {
+  absl::flat_hash_set<uint64_t> hashes;
+  for (const Work& voter : prepared_ | std::views::values) {
+    if (voter.has_commuting_keys())
+      voter.get_read_write_set().collect_shared_keys(work.get_read_write_set(), hashes);
+  }
+  if (!work.has_commuting_keys()) return hashes;
+  visit_work([&](const Work& other) {
+    if (other.reserved_keys.get_size() == 0)
+      work.get_read_write_set().collect_shared_keys(other.get_read_write_set(), hashes);
+  });
+  return hashes;
 }
 
 void WorkQueue::visit_work(const std::function<void(const Work&)>& visit) const {

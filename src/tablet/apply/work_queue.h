@@ -31,13 +31,15 @@ struct Work {
   std::optional<Timestamp> applied_catalog_time;
   std::map<TableId, uint32_t> min_write_versions;
   Timestamp min_commit_time;
-  /// Of a committed transaction with several tablets: the timestamp of its dry run.
+  /// Of a committed transaction with several tablets: the timestamp of its dry run. Of parked work:
+  /// that of its log entry, if a prepared transaction then had commuting keys.
   Timestamp prepare_time;
   /// Computed when it is first needed, which a stream of unchecked rows never does.
   mutable std::shared_ptr<const ReadWriteSet> read_write_set;
 
   const ReadWriteSet& get_read_write_set() const;
   bool has_checked_keys() const;
+  bool has_commuting_keys() const;
   size_t get_memory_bytes() const;
 };
 
@@ -52,7 +54,9 @@ bool reserves_key_of(const Work& reservation, const Work& other);
 /// min_commit_time.
 ///
 /// The checked keys of prepared transactions and reservations are locked. Work of one tablet that
-/// needs a locked key is *parked*, and takes the timestamp of the entry that releases the key.
+/// needs a locked key is *parked*, and takes the timestamp of the entry that releases the key. A
+/// shared key locks out only the work of one tablet that was logged after the vote, which has
+/// therefore not counted it. See increment_bounds.h.
 class WorkQueue {
  public:
   /// The transaction's ID orders equal timestamps alike on all tablets. It is zero for the work of
@@ -103,6 +107,9 @@ class WorkQueue {
   const std::map<Timestamp, Work>& get_prepared_work() const { return prepared_; }
   const std::map<ClientId, Work>& get_reservations() const { return reservations_; }
   const std::list<Work>& get_parked_work() const { return parked_; }
+  /// Returns the hashes of the keys that `work`, which has no conflict, would share with other work
+  /// if it were prepared, and that it or a prepared transaction checks.
+  absl::flat_hash_set<uint64_t> find_shared_keys(const Work& work) const;
   /// Calls `visit` with each Work.
   void visit_work(const std::function<void(const Work&)>& visit) const;
 

@@ -2,6 +2,9 @@
 
 #include <ranges>
 
+#include "tablet/apply/increment_bounds.h"
+#include "tablet/apply/returned_row.h"
+
 namespace nyala {
 namespace {
 
@@ -370,6 +373,21 @@ std::optional<RunningWork> TransactionTable::find_running_work() const {
                      .has_staged_chunks = staged_bodies_.contains(id.coordinator_id)};
 }
 
+Result<bool> TransactionTable::verify_vote(const Step& step, const Work& work,
+                                           TransactionReply& reply) {
+  const absl::flat_hash_set<uint64_t> shared_keys = queue_.find_shared_keys(work);
+  if (shared_keys.empty()) return verify_work(step.context, work, step.timestamp, reply);
+  if (const auto bounded = add_bound_checks(step.context.schema, queue_, work, shared_keys)) {
+    ASSIGN_OR_RETURN(const bool is_done,
+                     verify_work(step.context, *bounded, step.timestamp, reply));
+    if (!is_done || !reply.rejection || !depends_on_shared_keys(*reply.rejection)) return is_done;
+  }
+  reply.rejection.reset();
+  reply.error = Error{ErrorCode::kConflict, "concurrent increments of the same rows may overflow"};
+  reply.is_contended = true;
+  return true;
+}
+
 Result<bool> TransactionTable::compute_vote(const Step& step, const Work& work,
                                             TransactionReply& reply) {
   if (!step.command.holds_rejected_work)
@@ -380,7 +398,7 @@ Result<bool> TransactionTable::compute_vote(const Step& step, const Work& work,
   } else if (work.body.is_discarded()) {
     reply.error = make_lost_chunk_error(work.body.staged_chunk_count, 0);
   } else if (!step.context.discards_writes) {
-    ASSIGN_OR_RETURN(const bool is_done, verify_work(step.context, work, step.timestamp, reply));
+    ASSIGN_OR_RETURN(const bool is_done, verify_vote(step, work, reply));
     if (dry_run_ != nullptr && abort_search_ == nullptr) {
       abort_search_ = std::make_unique<AbortSearch>(step.command, step.index);
     }
@@ -522,7 +540,10 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
     if (timestamp >= close_time_) {
       reply.error = make_closed_error();
     } else if (verify_catalog_time(context, work, reply)) {
-      ASSIGN_OR_RETURN(const bool is_done, verify_work(context, work, timestamp, reply));
+      ASSIGN_OR_RETURN(bool is_done, verify_work(context, work, timestamp, reply));
+      if (is_done && !has_voted_no(reply)) {
+        ASSIGN_OR_RETURN(is_done, evaluate_returned_row(context, work.body, timestamp, reply));
+      }
       if (!is_done) return false;
       update_marks(work, timestamp, reply);
     }

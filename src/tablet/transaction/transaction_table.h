@@ -172,7 +172,9 @@ class TransactionTable {
   /// Starts or continues dry_run_. See DryRun::verify_operations.
   Result<bool> verify_work(const ExecutionContext& context, const Work& work, Timestamp timestamp,
                            TransactionReply& reply);
-  /// Like verify_work, but omits a dry run whose vote cannot matter.
+  /// Like verify_work, but includes the bounds of the keys that `work` shares.
+  Result<bool> verify_vote(const Step& step, const Work& work, TransactionReply& reply);
+  /// Like verify_vote, but omits a dry run whose vote cannot matter.
   Result<bool> compute_vote(const Step& step, const Work& work, TransactionReply& reply);
   void end_dry_run();
   /// Call it once per vote. It may add a rejection to `reply`.

@@ -30,6 +30,20 @@ Result<void> append_write(std::string& output, const TabletDescriptor& descripto
   return {};
 }
 
+Result<void> validate_returned_row(const Schema& schema, const TransactionHeader& header,
+                                   const TabletStep& step, const OperationGroup& group) {
+  RETURN_IF_ERROR(decode_returned_columns(schema, group.returned_columns));
+  ByteReader reader(step.operations.get_view());
+  read_group(reader);
+  if (header.step == TransactionStep::kExecute && step.staged_chunk_count == 0 &&
+      reader.is_at_end() && validate_operations(schema, group.operations).value_or(0) == 1) {
+    return {};
+  }
+  return make_error(ErrorCode::kInvalidArgument,
+                    "only a transaction of one row can return columns: tablet_id={}",
+                    step.tablet_id);
+}
+
 Result<void> append_step(std::string& output, const TabletDescriptor& descriptor,
                          const VersionGate& gate, const TransactionHeader& header, TabletStep step,
                          size_t max_mark_bytes) {
@@ -47,6 +61,8 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
     }
     RETURN_IF_ERROR(validate_tablet_operations(descriptor, group.operations));
     RETURN_IF_ERROR(check_operation_features(gate, group.operations));
+    if (!group.returned_columns.empty())
+      RETURN_IF_ERROR(validate_returned_row(*descriptor.schema, header, step, group));
     if (step.schema_version != descriptor.schema->version) {
       RETURN_IF_ERROR(validate_stale_group(*descriptor.schema, group));
     }

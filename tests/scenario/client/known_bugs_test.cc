@@ -44,7 +44,10 @@ TEST_F(KnownBugTest, commits_of_the_same_rows_time_out_behind_a_lossy_link) {
   std::vector<std::optional<ErrorCode>> errors;
   while (transactions.size() < kCommitCount) {
     Transaction& transaction = *transactions.emplace_back(client_->create_transaction());
-    check_ok(transaction.add_writes(table_, make_increments(0, 30)));
+    // A condition that always holds, but keeps the increments from commuting.
+    WriteBatch batch = make_increments(0, 30);
+    batch.spec.unchanged_since = kMaxTimestamp;
+    check_ok(transaction.add_writes(table_, batch));
     transaction.commit_writes({.timeout = 2s}, [&](const Result<CommitResult>& result) {
       errors.push_back(get_error_code(result));
     });

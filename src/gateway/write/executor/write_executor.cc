@@ -53,7 +53,9 @@ WriteExecutor::WriteExecutor(const WritePlan& plan, Relation relation, EState* e
   }
   // REPEATABLE READ must detect every change since its snapshot.
   const bool accepts_existing_rows = plan.command != SqlWriteCommand::kInsert;
-  if (plan.is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
+  const bool is_blind = plan.is_blind || (plan.can_return_at_commit && is_immediate &&
+                                          get_transaction().get_returned_row().is_available());
+  if (is_blind && !(IsolationUsesXactSnapshot() && accepts_existing_rows)) {
     blind_writer_.emplace(plan, writes_, executor);
     // See register_key.
     writes_.assume_distinct_blind_keys();
@@ -156,6 +158,9 @@ bool WriteExecutor::evaluate_blind_row() {
 
 // In PostgreSQL, the error of a duplicate key precedes that of RETURNING.
 void WriteExecutor::return_blind_row() {
+  if (plan_.can_return_at_commit)
+    return get_transaction().get_returned_row().request_columns(writes_.get_schema(),
+                                                                plan_.returning);
   const auto add_result = [this] {
     returning_.add_row(nullptr, source_.get_proposed_row());
     return true;

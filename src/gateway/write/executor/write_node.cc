@@ -91,6 +91,8 @@ void explain_node(CustomScanState* node, List*, ExplainState* explain) {
   ExplainPropertyText("Table", get_rel_name(plan.relation_id), explain);
   ExplainPropertyText("Operation", kCommandNames[std::to_underlying(plan.command)], explain);
   ExplainPropertyText("Method", plan.is_blind ? "Blind Write" : "Compare and Set", explain);
+  if (plan.can_return_at_commit)
+    ExplainPropertyText("Autocommit Method", "Return at Commit", explain);
 }
 
 const CustomExecMethods kExecutionMethods = {.CustomName = kNodeName,

@@ -121,6 +121,21 @@ bool is_returning_known(const WritePlan& plan, Relation relation, List* key_attr
   return unknown_attributes == nullptr;
 }
 
+/// True if RETURNING lists only columns of the new row, whose conversion cannot fail.
+bool returns_plain_columns(const WritePlan& plan, Relation relation) {
+  if (plan.command == SqlWriteCommand::kDelete || has_version_column(relation)) return false;
+  foreach_node(TargetEntry, entry, plan.returning) {
+    if (!IsA(entry->expr, Var)) return false;
+    const Var* variable = castNode(Var, entry->expr);
+    if (variable->varno != kTargetVarno || variable->varattno <= 0 ||
+        variable->varreturningtype == VAR_RETURNING_OLD ||
+        is_stored_as_text(relation, variable->varattno)) {
+      return false;
+    }
+  }
+  return true;
+}
+
 }  // namespace
 
 bool has_computed_value(List* assignments) {
@@ -132,15 +147,18 @@ bool has_computed_value(List* assignments) {
   return false;
 }
 
-void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) {
+void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes,
+                      bool is_single_row) {
   if (plan.command == SqlWriteCommand::kMerge || plan.condition_views != NIL) return;
   if (plan.command == SqlWriteCommand::kInsert || plan.command == SqlWriteCommand::kInsertOrSkip) {
     // RETURNING must not be evaluated for a skipped row.
     plan.is_blind = plan.command == SqlWriteCommand::kInsert || plan.returning == NIL;
     return;
   }
-  if (!is_returning_known(plan, relation, key_attributes) || plan.assumed_values != NIL ||
-      !can_speculate(plan, relation) || (plan.has_volatile_source && !is_insertion(plan.command))) {
+  const bool needs_stored_row = !is_returning_known(plan, relation, key_attributes);
+  if ((needs_stored_row && !(is_single_row && returns_plain_columns(plan, relation))) ||
+      plan.assumed_values != NIL || !can_speculate(plan, relation) ||
+      (plan.has_volatile_source && !is_insertion(plan.command))) {
     return;
   }
   WritePlan blind_plan = plan;
@@ -178,7 +196,8 @@ void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes) 
   if (!plan_row_program(blind_plan, relation, conditions, computed_assignments, known_attributes))
     return;
   plan = blind_plan;
-  plan.is_blind = true;
+  plan.is_blind = !needs_stored_row;
+  plan.can_return_at_commit = needs_stored_row;
 }
 
 }  // namespace nyala

@@ -11,6 +11,7 @@ bool has_computed_value(List* assignments);
 /// Sets is_blind, blind_values and the program if the tablets can evaluate every assignment,
 /// condition and CHECK constraint that needs the existing row, and RETURNING does not need it.
 /// Requires that the expressions of `plan` have been planned.
-void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes);
+/// `is_single_row` means that the write is the whole statement, and has one source row at most.
+void plan_blind_write(WritePlan& plan, Relation relation, List* key_attributes, bool is_single_row);
 
 }  // namespace nyala

@@ -63,7 +63,7 @@ List* encode_write_plan(const WritePlan& plan) {
        {make_integer_list(plan.relation_id, plan.command, plan.is_blind, plan.has_volatile_source,
                           plan.can_queue_rows, plan.has_unchecked_reads, plan.has_self_reference,
                           plan.assigns_read_values, plan.scans_target, plan.is_deferrable,
-                          plan.allows_repeated_keys),
+                          plan.allows_repeated_keys, plan.can_return_at_commit),
         plan.source_attributes, plan.assignments, plan.conditions, plan.assumed_values,
         plan.returning, plan.blind_values, plan.program, plan.program_inputs, plan.merge_clauses,
         plan.input_writes, plan.partition_checks, plan.condition_views}) {
@@ -84,6 +84,7 @@ WritePlan decode_write_plan(const List* encoded) {
           .assumed_values = get_list(4),
           .returning = get_list(5),
           .is_blind = get_integer(2) != 0,
+          .can_return_at_commit = get_integer(11) != 0,
           .blind_values = get_list(6),
           .program = get_list(7),
           .program_inputs = get_list(8),

@@ -66,6 +66,9 @@ struct WritePlan {
   /// TargetEntry.
   List* returning = NIL;
   bool is_blind = false;
+  /// It is not blind only because RETURNING lists stored columns, and writes at most one row. See
+  /// transaction/returned_row.h.
+  bool can_return_at_commit = false;
   /// Read it with list_blind_values.
   List* blind_values = NIL;
   /// Read it with get_row_program.

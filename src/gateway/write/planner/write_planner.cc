@@ -269,9 +269,11 @@ Plan* finish_part(StatementPart& part, PlannedStmt* planned, Plan* source) {
     raise_unsupported("a VOLATILE subquery in RETURNING after a write to a temporary table in WITH",
                       "Use separate statements.");
   }
+  const bool is_single_row = part.definition == nullptr && plan.is_deferrable &&
+                             IsA(source, Result) && outerPlan(source) == nullptr;
   // Only a read shows whether another part has written a row.
   if (!part.shares_table || plan.command == SqlWriteCommand::kInsert)
-    plan_blind_write(plan, part.relation, part.key_attributes);
+    plan_blind_write(plan, part.relation, part.key_attributes, is_single_row);
   defer_returning_columns(plan, source, part.deferred_columns);
   foreach_node(CommonTableExpr, input, part.inputs) {
     plan.input_writes = lappend_int(plan.input_writes, find_with_subplan(planned, input->ctename));

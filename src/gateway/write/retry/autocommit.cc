@@ -174,6 +174,7 @@ void run_single_write(QueryDesc* query, NextStep<ExecutorRunCall> run_next) {
       }
     });
     const std::optional<uint64_t> skipped_count = commit_attempt(ActivePortal->holdStore);
+    get_transaction().get_returned_row().store_result(ActivePortal);
     query->estate->es_processed -= skipped_count.value_or(0);
     if (!skipped_count && has_stale_plan()) replace_stale_plan(query);
     return skipped_count.has_value();
