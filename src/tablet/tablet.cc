@@ -15,6 +15,8 @@ constexpr size_t kMaxLeaderInlineBytes = 8 << 10;
 /// Bounds the time until the first entry of an executor task is acknowledged. A task also ends with
 /// the store's slice, which bounds the memory that it consumes.
 constexpr size_t kMaxTaskBytes = 256 << 10;
+/// An entry from this size on is part of a load.
+constexpr size_t kMinBulkEntryBytes = 32 << 10;
 /// A tablet that discards writes cannot flush, so it keeps its buffers for at most this long.
 constexpr Duration kDiscardTimeout = std::chrono::seconds(10);
 constexpr Duration kChunkWriteDelay = std::chrono::milliseconds(200);
@@ -113,15 +115,16 @@ Tablet::Tablet(Environment& environment, TabletOwner& owner, TabletId tablet_id,
 template <class Work, class Callback>
 void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
   ++running_work_count_;
-  environment_.get_executor().submit_task(
-      priority, [this, work = std::move(work), on_done = std::move(on_done)] mutable {
-        environment_.get_loop().post_task(
-            [this, result = work(), on_done = std::move(on_done)] mutable {
-              on_done(std::move(result));
-              // The callback may destroy this object.
-              if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
-            });
-      });
+  Task task = [this, work = std::move(work), on_done = std::move(on_done)] mutable {
+    environment_.get_loop().post_task(
+        [this, result = work(), on_done = std::move(on_done)] mutable {
+          on_done(std::move(result));
+          // The callback may destroy this object.
+          if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
+        });
+  };
+  if (priority == TaskPriority::kLongScan) return owner_.submit_bulk_apply(std::move(task));
+  environment_.get_executor().submit_task(priority, std::move(task));
 }
 
 void Tablet::start_replica(Replica& replica) {
@@ -397,7 +400,9 @@ void Tablet::run_next_writer_task() {
 void Tablet::submit_queued_entries() {
   std::vector<LogEntry> entries;
   size_t cost = 0;
+  bool has_bulk_entry = false;
   while (cost < kMaxTaskBytes && !queued_entries_.empty()) {
+    has_bulk_entry |= get_apply_cost(queued_entries_.front()) >= kMinBulkEntryBytes;
     cost += get_apply_cost(queued_entries_.front());
     entries.push_back(std::move(queued_entries_.front()));
     queued_entries_.pop_front();
@@ -406,8 +411,10 @@ void Tablet::submit_queued_entries() {
   const size_t reserved_bytes = store_->estimate_block_bytes() + cost;
   owner_.reserve_apply_memory(reserved_bytes);
   fetch_later_entries();
+  // The tablet's small writes and reads wait for each slice of long work.
+  const bool is_bulk = has_bulk_entry && !has_long_work_;
   submit_work(
-      TaskPriority::kWrite,
+      is_bulk ? TaskPriority::kLongScan : TaskPriority::kWrite,
       [this, entries = std::move(entries)] mutable -> Result<AppliedBatch> {
         ASSIGN_OR_RETURN(AppliedBatch batch, apply_batch(state_, std::move(entries)));
         RETURN_IF_ERROR(state_.run_background_work(batch.deferred_results));

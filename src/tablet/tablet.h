@@ -42,6 +42,8 @@ class TabletOwner {
   virtual void handle_long_work_change(Tablet& tablet) = 0;
   /// Called before each slice of long work. After false, the owner must call Tablet::resume_apply.
   virtual bool admit_long_slice(const Tablet& tablet) = 0;
+  /// Runs `task` on the executor, with the CPU time that light reads and writes leave.
+  virtual void submit_bulk_apply(Task task) = 0;
 
  protected:
   ~TabletOwner() = default;
@@ -201,7 +203,8 @@ class Tablet final : public StateMachine {
   void finish_maintenance(Result<void> result, CompletionCallback on_done);
 
   /// Runs `work` on the executor and passes its result to `on_done` on the event loop.
-  /// stop_replica waits for both.
+  /// stop_replica waits for both. TaskPriority::kLongScan stands for
+  /// TabletOwner::submit_bulk_apply.
   template <class Work, class Callback>
   void submit_work(TaskPriority priority, Work work, Callback on_done);
 

@@ -26,6 +26,8 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
     std::function<void()> on_buffer_change;
     /// See TabletOwner::request_split.
     std::function<bool()> request_split;
+    /// See TabletOwner::submit_bulk_apply.
+    std::function<void(Task)> submit_bulk_apply;
   };
 
   TabletRegistry(Environment& environment, StorageContext& storage, const MemoryBudget& budget,
@@ -53,6 +55,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   bool admit_unwritten_chunk() override;
   void handle_long_work_change(Tablet& tablet) override;
   bool admit_long_slice(const Tablet& tablet) override { return long_work_.admit_slice(tablet); }
+  void submit_bulk_apply(Task task) override { callbacks_.submit_bulk_apply(std::move(task)); }
   bool request_split() override { return callbacks_.request_split(); }
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }

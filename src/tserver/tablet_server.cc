@@ -90,8 +90,9 @@ class TabletServer final : public Server, public TabletService {
         release_free_memory_(options.release_free_memory),
         on_memory_shortage_(options.on_memory_shortage),
         budget_(options.memory_limit_bytes, read_resident_bytes_ ? read_resident_bytes_() : 0),
-        read_memory_(budget_.get_scan_bytes(),
-                     [this] { environment_.get_loop().post_task([this] { balance_memory(); }); }),
+        work_scheduler_(
+            environment, budget_.get_scan_bytes(),
+            [this] { environment_.get_loop().post_task([this] { balance_memory(); }); }),
         scan_cache_(create_scan_cache(options)),
         metrics_(environment.get_metrics()),
         storage_(StorageContext::create_context(environment,
@@ -107,7 +108,9 @@ class TabletServer final : public Server, public TabletService {
                    scheduler_.expire_ranking();
                    balance_memory();
                  },
-             .request_split = [this] { return scheduler_.request_split(); }}),
+             .request_split = [this] { return scheduler_.request_split(); },
+             .submit_bulk_apply =
+                 std::bind_front(&WorkScheduler::submit_bulk_write, &work_scheduler_)}),
         scheduler_(environment, *storage_, registry_, metrics_, options.maintenance),
         scrubber_(environment, registry_, metrics_, options.maintenance.scrub_interval) {
     environment.get_network().limit_memory(budget_.get_network_limits());
@@ -115,6 +118,8 @@ class TabletServer final : public Server, public TabletService {
     metrics_.slow_reads.set_threshold(options.slow_request_threshold);
     metrics_.slow_writes.set_threshold(options.slow_request_threshold);
   }
+
+  ~TabletServer() override { work_scheduler_.drop_work(); }
 
   Result<void> join_cluster(ServerOptions options, size_t max_unflushed_bytes) {
     ReplicaHostOptions& replication = options.replication;
@@ -149,7 +154,7 @@ class TabletServer final : public Server, public TabletService {
                         member_->get_server_id(), local_address_, master_addresses_);
     write_service_.emplace(environment_, rpc_server, host, registry_, scheduler_, budget_, metrics_,
                            *timestamps_);
-    read_service_.emplace(environment_, rpc_server, host, registry_, read_memory_,
+    read_service_.emplace(environment_, rpc_server, host, registry_, work_scheduler_,
                           scan_cache_.get(), clustered_copies_.get(), metrics_, *timestamps_);
     view_service_.emplace(rpc_server, *read_service_, registry_);
     exchange_service_.emplace(rpc_server, host, *member_, *read_service_, data_directory_);
@@ -324,7 +329,7 @@ class TabletServer final : public Server, public TabletService {
     const MemoryUsage usage{.storage = storage_->get_memory_usage(),
                             .tablet_state_bytes = registry_.get_tablet_state_bytes(),
                             .log_bytes = host_->get_log_memory_bytes(),
-                            .scan_bytes = read_memory_.get_used_bytes(),
+                            .scan_bytes = work_scheduler_.get_memory().get_used_bytes(),
                             .scan_cache_bytes = scan_cache_ ? scan_cache_->get_size_bytes() : 0,
                             .socket_bytes = network.total_bytes,
                             .throttled_write_bytes = write_service_->get_throttled_bytes()};
@@ -336,8 +341,8 @@ class TabletServer final : public Server, public TabletService {
       if (on_memory_shortage_ && budget_.has_shortage()) std::exchange(on_memory_shortage_, {})();
       schedule_memory_sample(usage.get_total_bytes());
     }
-    read_memory_.set_response_bytes(network.response_bytes);
-    read_memory_.set_free_bytes(budget_.get_free_bytes());
+    work_scheduler_.get_memory().set_response_bytes(network.response_bytes);
+    work_scheduler_.get_memory().set_free_bytes(budget_.get_free_bytes());
     storage_->set_dirty_page_limit(budget_.get_dirty_page_bytes(usage));
     const size_t cache_bytes = budget_.get_block_cache_bytes(usage);
     // The allocator keeps evicted memory, which the next allocations may not fit into.
@@ -369,7 +374,8 @@ class TabletServer final : public Server, public TabletService {
   void schedule_memory_sample(size_t used_bytes) {
     const bool has_changed = std::exchange(sampled_bytes_, used_bytes) != used_bytes;
     const bool is_near_limit = budget_.get_free_bytes() < budget_.get_limit_bytes() / 2;
-    const bool is_needed = (has_changed && is_near_limit) || read_memory_.has_waiting_reads();
+    const bool is_needed =
+        (has_changed && is_near_limit) || work_scheduler_.get_memory().has_waiting_holders();
     if (!is_needed || std::exchange(is_sample_scheduled_, true)) return;
     environment_.get_loop().start_timer(kMemorySampleInterval, [this] {
       is_sample_scheduled_ = false;
@@ -410,7 +416,7 @@ class TabletServer final : public Server, public TabletService {
   const std::function<void()> release_free_memory_;
   std::function<void()> on_memory_shortage_;
   MemoryBudget budget_;
-  ReadMemory read_memory_;
+  WorkScheduler work_scheduler_;
   /// Null if it is turned off.
   const std::unique_ptr<ScanCache> scan_cache_;
   TabletServerMetrics metrics_;

@@ -5,9 +5,9 @@
 namespace nyala {
 namespace {
 
-/// A repeated task reserves this multiple of the size at which it was rejected, so it is repeated
-/// only a few times.
-constexpr size_t kReservationFactor = 4;
+constexpr size_t kMinReservationBytes = 1 << 20;
+/// A heavy query has many tasks, of which few would reach the default.
+constexpr Duration kMaxLightTaskCpuTime = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -16,10 +16,9 @@ ExchangeService::ExchangeService(RpcServer& rpc_server, ReplicaHost& host, Clust
     : environment_(reads.get_resources().environment),
       host_(host),
       reads_(reads),
-      resources_{QueryMemory(reads.get_resources().memory),
-                 SpillDirectory(environment_.get_file_system(), data_directory),
+      scheduler_(reads.get_resources().scheduler),
+      resources_{SpillDirectory(environment_.get_file_system(), data_directory),
                  OutputStore(environment_)},
-      admission_(environment_.get_loop(), resources_.memory),
       peers_(environment_, host, member) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
@@ -35,50 +34,53 @@ void ExchangeService::handle_run_task(const SharedBytes& encoded, RpcResponder r
   const MonotonicTime start_time = resources_.outputs.get_start_time(decoded->attempt_id);
   queue_task(std::make_shared<TaskCall>(*std::move(decoded), encoded.get_size(), start_time,
                                         responder, responder.track_call()),
-             /*rejected_bytes=*/0);
+             /*retry_bytes=*/0);
 }
 
-void ExchangeService::queue_task(const TaskCallHandle& call, size_t rejected_bytes) {
+void ExchangeService::queue_task(const TaskCallHandle& call, size_t retry_bytes) {
+  const auto memory = std::make_shared<TaskMemory>(
+      scheduler_,
+      PermitOptions{.call_token = call->call_token,
+                    .arrival_time = call->attempt_start_time,
+                    .max_light_cpu_time = kMaxLightTaskCpuTime,
+                    .retry_bytes = std::min(retry_bytes, get_max_task_bytes(scheduler_)),
+                    .request_bytes = call->request_bytes,
+                    .waits_for_inputs = true});
   const bool has_sources = std::ranges::any_of(
       call->request.inputs, [](const TaskInput& input) { return !input.sources.empty(); });
-  const size_t initial_bytes =
-      has_sources ? InputLoader::kFetchBytes : ReadMemory::kSmallReservationBytes;
-  const Result<void> added = admission_.add_task(
-      call->attempt_start_time,
-      {.call_token = call->call_token,
-       .request_bytes = call->request_bytes,
-       .reservation_bytes = std::max(initial_bytes, kReservationFactor * rejected_bytes),
-       .is_repeated = rejected_bytes != 0,
-       .start_task = std::bind_front(&ExchangeService::load_task, this, call)});
-  if (!added) call->responder.send_error(added.error());
+  const Result<bool> is_reserved = memory->get_permit()->reserve_memory(
+      has_sources ? InputLoader::kFetchBytes : kMinReservationBytes,
+      [=, this] { load_task(call, memory); });
+  if (!is_reserved) return call->responder.send_error(is_reserved.error());
+  if (*is_reserved) load_task(call, memory);
 }
 
-void ExchangeService::handle_task_error(const TaskCallHandle& call, const MemoryCharge& charge,
+void ExchangeService::handle_task_error(const TaskCallHandle& call, const TaskMemory& memory,
                                         const Error& error) {
-  if (error.code != ErrorCode::kResourceExhausted || charge.get_rejected_bytes() == 0) {
+  const size_t retry_bytes = memory.get_permit()->get_retry_bytes();
+  if (error.code != ErrorCode::kResourceExhausted || retry_bytes == 0) {
     return call->responder.send_error(error);
   }
-  queue_task(call, charge.get_rejected_bytes());
+  queue_task(call, retry_bytes);
 }
 
 void ExchangeService::load_task(const TaskCallHandle& call,
-                                const std::shared_ptr<MemoryCharge>& charge) {
-  std::make_shared<InputLoader>(reads_.get_resources(), resources_.memory, resources_.outputs,
-                                peers_, call->call_token, charge)
+                                const std::shared_ptr<TaskMemory>& memory) {
+  std::make_shared<InputLoader>(scheduler_, resources_.outputs, peers_, memory)
       ->load_inputs(call->request, [=, this](InputLoader::Outcome outcome) {
         if (!outcome.failed_source.empty()) {
           return call->responder.send_response(encode_message(RunTaskResponse{
               .server_clock = host_.read_clock(), .failed_source = outcome.failed_source}));
         }
-        if (!outcome.inputs) return handle_task_error(call, *charge, outcome.inputs.error());
+        if (!outcome.inputs) return handle_task_error(call, *memory, outcome.inputs.error());
         start_task(call,
-                   {call->request, call->attempt_start_time, *std::move(outcome.inputs), charge});
+                   {call->request, call->attempt_start_time, *std::move(outcome.inputs), memory});
       });
 }
 
 void ExchangeService::start_task(const TaskCallHandle& call, LoadedTask task) {
-  auto on_error = [this, call, charge = task.charge](const Error& error) {
-    handle_task_error(call, *charge, error);
+  auto on_error = [this, call, memory = task.memory](const Error& error) {
+    handle_task_error(call, *memory, error);
   };
   ScanRequest read{.timeout = task.request.snapshot_timeout,
                    .timestamp = task.request.timestamp,
@@ -89,6 +91,7 @@ void ExchangeService::start_task(const TaskCallHandle& call, LoadedTask task) {
   auto create_job = [this, task = std::make_shared<LoadedTask>(std::move(task))](ReadInput input) {
     input.deadline = MonotonicTime::max();
     input.runs_without_targets = true;
+    if (task->memory) input.permit = task->memory->get_permit();
     // A repetition after a damaged tablet has an error in `input`, and does not use the task.
     return create_task_job(reads_.get_resources(), resources_, std::move(input),
                            std::exchange(*task, {}));
@@ -102,8 +105,8 @@ void ExchangeService::handle_fetch_output(const SharedBytes& encoded, RpcRespond
   Result<OutputStore::OutputHandle> output =
       resources_.outputs.find_output(request->attempt_id, request->task_id);
   if (!output) return responder.send_error(output.error());
-  reads_.get_resources().submit_long_task(
-      [this, request = *request, output = *std::move(output), responder] {
+  scheduler_.submit_heavy_step(
+      WorkGroup::kReads, [this, request = *request, output = *std::move(output), responder] {
         Result<SharedBytes> response =
             output->read_runs(request.partitions, request.first_run_index, false)
                 .transform([](const auto& runs) { return SharedBytes(encode_message(runs)); });

@@ -4,7 +4,6 @@
 #include <string>
 
 #include "tserver/exchange/input_loader.h"
-#include "tserver/exchange/task_admission.h"
 #include "tserver/exchange/task_job.h"
 #include "tserver/read/read_service.h"
 
@@ -30,19 +29,18 @@ class ExchangeService {
   void handle_run_task(const SharedBytes& encoded, RpcResponder responder);
   void handle_fetch_output(const SharedBytes& encoded, RpcResponder responder);
   void handle_retain_outputs(const SharedBytes& encoded, RpcResponder responder);
-  /// `rejected_bytes` is the size at which the task's last run was rejected, or 0.
-  void queue_task(const TaskCallHandle& call, size_t rejected_bytes);
-  void load_task(const TaskCallHandle& call, const std::shared_ptr<MemoryCharge>& charge);
+  /// See PermitOptions for `retry_bytes`.
+  void queue_task(const TaskCallHandle& call, size_t retry_bytes);
+  void load_task(const TaskCallHandle& call, const std::shared_ptr<TaskMemory>& memory);
   void start_task(const TaskCallHandle& call, LoadedTask task);
   /// Queues the task again if it has outgrown its reservation, and otherwise sends `error`.
-  void handle_task_error(const TaskCallHandle& call, const MemoryCharge& charge,
-                         const Error& error);
+  void handle_task_error(const TaskCallHandle& call, const TaskMemory& memory, const Error& error);
 
   Environment& environment_;
   ReplicaHost& host_;
   ReadService& reads_;
+  WorkScheduler& scheduler_;
   TaskResources resources_;
-  TaskAdmission admission_;
   PeerFetcher peers_;
 };
 

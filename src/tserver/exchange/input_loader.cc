@@ -10,16 +10,13 @@ constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
-InputLoader::InputLoader(ReadResources& resources, QueryMemory& memory, OutputStore& store,
-                         PeerFetcher& peers, std::weak_ptr<void> call_token,
-                         std::shared_ptr<MemoryCharge> charge)
-    : resources_(resources),
-      environment_(resources.environment),
+InputLoader::InputLoader(WorkScheduler& scheduler, OutputStore& store, PeerFetcher& peers,
+                         std::shared_ptr<TaskMemory> memory)
+    : scheduler_(scheduler),
+      environment_(scheduler.get_environment()),
       store_(store),
       peers_(peers),
-      call_token_(std::move(call_token)),
-      charge_(std::move(charge)),
-      fetch_charge_(std::make_unique<MemoryCharge>(memory, MemoryCharge::Kind::kTask)) {}
+      memory_(std::move(memory)) {}
 
 void InputLoader::load_inputs(const RunTaskRequest& request, DoneCallback on_done) {
   on_done_ = std::move(on_done);
@@ -57,7 +54,8 @@ void InputLoader::schedule_cancellation_check() {
 
 bool InputLoader::try_reserve_fetch() {
   if (running_count_ < reserved_fetch_count_) return true;
-  if (running_count_ == kMaxRunningCount || !fetch_charge_->try_reserve_bytes(kFetchBytes)) {
+  if (running_count_ == kMaxRunningCount ||
+      !memory_->get_permit()->try_add_spare_bytes(kFetchBytes)) {
     return false;
   }
   ++reserved_fetch_count_;
@@ -66,7 +64,8 @@ bool InputLoader::try_reserve_fetch() {
 
 void InputLoader::start_reads() {
   if (!on_done_) return;
-  if (call_token_.expired()) return fail_load({ErrorCode::kCancelled, "the task was cancelled"});
+  if (memory_->get_permit()->is_cancelled())
+    return fail_load({ErrorCode::kCancelled, "the task was cancelled"});
   while (on_done_ && !queued_reads_.empty() && try_reserve_fetch()) {
     Read read = std::move(queued_reads_.front());
     queued_reads_.pop_front();
@@ -78,7 +77,7 @@ void InputLoader::start_reads() {
 void InputLoader::start_read(Read read) {
   ++running_count_;
   if (read.output) {
-    return resources_.submit_long_task([self = shared_from_this(), read] {
+    return scheduler_.submit_heavy_step(WorkGroup::kReads, [self = shared_from_this(), read] {
       Result<FetchOutputResponse> response = read.output->read_runs(
           read.request.partitions, read.request.first_run_index, /*skips_resident_runs=*/true);
       self->environment_.get_loop().post_task([self, read, response = std::move(response)] mutable {
@@ -96,9 +95,10 @@ void InputLoader::start_read(Read read) {
 void InputLoader::handle_response(Read read, Result<FetchOutputResponse> response) {
   if (!on_done_) return;
   if (!response) return fail_load(std::move(response).error(), std::move(read.address));
-  resources_.submit_long_task(
-      [self = shared_from_this(), read, charge = charge_, runs = std::move(response->runs)] {
-        self->decode_runs(read, runs, *charge);
+  scheduler_.submit_heavy_step(
+      WorkGroup::kReads,
+      [self = shared_from_this(), read, memory = memory_, runs = std::move(response->runs)] {
+        self->decode_runs(read, runs, *memory);
       });
   if (response->next_run_index <= read.request.first_run_index) return;
   read.request.first_run_index = response->next_run_index;
@@ -107,8 +107,8 @@ void InputLoader::handle_response(Read read, Result<FetchOutputResponse> respons
 }
 
 void InputLoader::decode_runs(const Read& read, std::span<const SharedBytes> runs,
-                              MemoryCharge& charge) {
-  Result<std::vector<RunSlice>> slices = decode_slices(runs, read.request.partitions, charge);
+                              TaskMemory& memory) {
+  Result<std::vector<RunSlice>> slices = decode_slices(runs, read.request.partitions, memory);
   environment_.get_loop().post_task([self = shared_from_this(), input_index = read.input_index,
                                      slices = std::move(slices)] mutable {
     if (!self->on_done_) return;
@@ -128,18 +128,17 @@ void InputLoader::fail_load(Error error, Address failed_source) {
 void InputLoader::finish_load(Outcome outcome) {
   if (cancellation_timer_) environment_.get_loop().cancel_timer(cancellation_timer_);
   inputs_.clear();
-  fetch_charge_.reset();
-  charge_.reset();
+  memory_->get_permit()->remove_spare_bytes((reserved_fetch_count_ - 1) * kFetchBytes);
+  memory_.reset();
   std::exchange(on_done_, nullptr)(std::move(outcome));
 }
 
 Result<std::vector<RunSlice>> decode_slices(std::span<const SharedBytes> runs,
-                                            PartitionRange partitions, MemoryCharge& charge) {
+                                            PartitionRange partitions, TaskMemory& memory) {
   std::vector<RunSlice> slices;
   for (const SharedBytes& encoded : runs) {
     ASSIGN_OR_RETURN(RunPointer run, decode_run(encoded.get_view()));
-    charge.add_bytes(run->get_size_bytes());
-    RETURN_IF_ERROR(charge.check_task_limit());
+    RETURN_IF_ERROR(memory.add_bytes(run->get_size_bytes()));
     slices.push_back({std::move(run), partitions.first, partitions.end});
   }
   return slices;

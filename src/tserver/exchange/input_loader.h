@@ -6,7 +6,7 @@
 
 #include "tserver/exchange/output_store.h"
 #include "tserver/exchange/peer_fetcher.h"
-#include "tserver/read/read_job.h"
+#include "tserver/exchange/task_memory.h"
 
 namespace nyala {
 
@@ -25,12 +25,12 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   /// The memory of one fetch: its response and a decoded run.
   static constexpr size_t kFetchBytes = 4 << 20;
 
-  /// `charge` gets the decoded runs, and its reservation must cover one fetch. Further fetches run
-  /// beside that one only if `memory` has capacity for them.
-  InputLoader(ReadResources& resources, QueryMemory& memory, OutputStore& store, PeerFetcher& peers,
-              std::weak_ptr<void> call_token, std::shared_ptr<MemoryCharge> charge);
+  /// `memory` gets the decoded runs, and its reservation must cover one fetch. Further fetches run
+  /// beside that one only with spare memory.
+  InputLoader(WorkScheduler& scheduler, OutputStore& store, PeerFetcher& peers,
+              std::shared_ptr<TaskMemory> memory);
 
-  /// `on_done` may run inside this call. It gets kCancelled if the call token has expired.
+  /// `on_done` may run inside this call. It gets kCancelled if the permit is cancelled.
   void load_inputs(const RunTaskRequest& request, DoneCallback on_done);
 
  private:
@@ -50,18 +50,16 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   void schedule_cancellation_check();
   void handle_response(Read read, Result<FetchOutputResponse> response);
   /// Runs on the executor.
-  void decode_runs(const Read& read, std::span<const SharedBytes> runs, MemoryCharge& charge);
+  void decode_runs(const Read& read, std::span<const SharedBytes> runs, TaskMemory& memory);
   void fail_load(Error error, Address failed_source = {});
   void finish_load(Outcome outcome);
 
-  ReadResources& resources_;
+  WorkScheduler& scheduler_;
   Environment& environment_;
   OutputStore& store_;
   PeerFetcher& peers_;
-  const std::weak_ptr<void> call_token_;
-  /// Both are null once the load has ended. The second covers all fetches but one.
-  std::shared_ptr<MemoryCharge> charge_;
-  std::unique_ptr<MemoryCharge> fetch_charge_;
+  /// Null once the load has ended.
+  std::shared_ptr<TaskMemory> memory_;
   std::vector<std::vector<RunSlice>> inputs_;
   std::deque<Read> queued_reads_;
   /// The fetches and decodings that are in progress.
@@ -72,8 +70,8 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   DoneCallback on_done_;
 };
 
-/// Decodes untrusted runs, and adds their memory to `charge`, within its limit.
+/// Decodes untrusted runs, and adds them to `memory`, within its limits.
 Result<std::vector<RunSlice>> decode_slices(std::span<const SharedBytes> runs,
-                                            PartitionRange partitions, MemoryCharge& charge);
+                                            PartitionRange partitions, TaskMemory& memory);
 
 }  // namespace nyala

@@ -20,8 +20,6 @@ namespace {
 constexpr uint64_t kMaxInlineBytes = 8 << 20;
 /// A shorter task would spend more on waking other threads than they save.
 constexpr Duration kMinParallelCpuTime = std::chrono::microseconds(300);
-/// A heavy query has many tasks, of which few would reach ReadJob::kShortScanCpuTime.
-constexpr Duration kMaxShortTaskCpuTime = std::chrono::milliseconds(2);
 
 /// A directory takes only ranges, so a key becomes the range that holds nothing else.
 std::vector<KeyRange> convert_to_ranges(KeySelection selection) {
@@ -48,11 +46,11 @@ Result<void> check_query_features(const VersionGate& gate, const QueryPlan& plan
 class TaskJob final : public ReadJob {
  public:
   TaskJob(ReadResources& resources, TaskResources& task_resources, ReadInput input, LoadedTask task)
-      : ReadJob(resources, std::move(input), TaskPriority::kShortScan, kMaxShortTaskCpuTime),
+      : ReadJob(resources, std::move(input), TaskPriority::kShortScan),
         task_resources_(task_resources),
         task_(std::move(task)),
-        output_(
-            std::make_shared<TaskOutput>(task_resources.memory, task_resources.spill_directory)) {}
+        output_(std::make_shared<TaskOutput>(resources.scheduler, task_resources.output_bytes,
+                                             task_resources.spill_directory)) {}
 
  private:
   class Worker;
@@ -95,7 +93,7 @@ class TaskJob::Worker final : public ReadWorker {
   ~Worker() override { --*active_count_; }
 
   Result<bool> run_step() override { return job_.run_step(); }
-  /// The job accounts for its memory in QueryMemory.
+  /// The job accounts for its memory in TaskMemory.
   size_t get_size_bytes() const override { return 0; }
   size_t get_scratch_bytes() const override { return 0; }
 
@@ -113,9 +111,9 @@ Result<std::unique_ptr<ReadWorker>> TaskJob::prepare_job() {
   RETURN_IF_ERROR(validate_task_plan(plan));
   RETURN_IF_ERROR(check_query_features(environment.get_version_gate(), plan.plan));
   ASSIGN_OR_RETURN(TaskInputs inputs, open_inputs(plan.plan));
-  const size_t max_task_bytes = task_resources_.memory.get_max_task_bytes();
+  const size_t max_task_bytes = get_max_task_bytes(get_resources().scheduler);
   const TaskOptions options{
-      .memory_limit_bytes = max_task_bytes - std::min(max_task_bytes, task_.charge->get_bytes()),
+      .memory_limit_bytes = max_task_bytes - std::min(max_task_bytes, task_.memory->get_bytes()),
       .spill_file = spill_file_.get(),
       .max_worker_count = environment.get_executor().get_thread_count(),
       .threshold_divisor =
@@ -149,7 +147,7 @@ Result<TaskInputs> TaskJob::open_inputs(const QueryPlan& plan) {
   for (size_t index = 0; index < inputs.runs.size(); ++index) {
     const TaskInput& input = task_.request.inputs[index];
     ASSIGN_OR_RETURN(const std::vector<RunSlice> slices,
-                     decode_slices(input.runs, input.partitions, *task_.charge));
+                     decode_slices(input.runs, input.partitions, *task_.memory));
     inputs.runs[index].append_range(slices);
   }
   for (NodeIndex index = 0; index < plan.nodes.size(); ++index) {
@@ -206,10 +204,9 @@ Result<void> TaskJob::collect_runs() {
   }
   const size_t previous_bytes = std::exchange(executor_bytes_, executor_->get_size_bytes());
   if (executor_bytes_ < previous_bytes)
-    task_.charge->remove_bytes(previous_bytes - executor_bytes_);
+    task_.memory->remove_bytes(previous_bytes - executor_bytes_);
   if (executor_bytes_ <= previous_bytes) return {};
-  task_.charge->add_bytes(executor_bytes_ - previous_bytes);
-  return task_.charge->check_task_limit();
+  return task_.memory->add_bytes(executor_bytes_ - previous_bytes);
 }
 
 void TaskJob::add_workers() {
@@ -234,7 +231,7 @@ Result<std::string> TaskJob::encode_response() {
                            .errors = input.errors.empty() ? errors_ : input.errors,
                            .catalog_commit_time = input.catalog_commit_time,
                            .cpu_time = get_cpu_time(),
-                           .max_task_bytes = task_resources_.memory.get_max_task_bytes()};
+                           .max_task_bytes = get_max_task_bytes(get_resources().scheduler)};
   if (!executor_) return encode_message(response);
   const std::vector<uint64_t> row_counts = executor_->get_node_row_counts();
   for (const NodeIndex index : table_nodes_) response.scanned_row_count += row_counts[index];

@@ -10,9 +10,9 @@ namespace nyala {
 
 /// Shared by the tasks of one server.
 struct TaskResources {
-  QueryMemory memory;
   SpillDirectory spill_directory;
   OutputStore outputs;
+  TaskOutput::TotalBytes output_bytes = std::make_shared<std::atomic<size_t>>();
 };
 
 /// A request whose sources have been loaded.
@@ -21,10 +21,11 @@ struct LoadedTask {
   /// When the first task of its attempt arrived at this server.
   MonotonicTime attempt_start_time;
   std::vector<std::vector<RunSlice>> inputs;
-  std::shared_ptr<MemoryCharge> charge;
+  std::shared_ptr<TaskMemory> memory;
 };
 
-/// The job responds with a RunTaskResponse. It runs only if `input` has no errors.
+/// ReadInput::permit must be that of `task`. The job responds with a RunTaskResponse. It runs only
+/// if `input` has no errors.
 std::shared_ptr<ReadJob> create_task_job(ReadResources& resources, TaskResources& task_resources,
                                          ReadInput input, LoadedTask task);
 

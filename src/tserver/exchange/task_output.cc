@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint32_t kExtentPartitionCount = 8;
 constexpr size_t kFetchTargetBytes = 1 << 20;
+constexpr size_t kSmallOutputBytes = 256 << 10;
 
 }  // namespace
 
@@ -18,9 +19,8 @@ Result<void> TaskOutput::add_run(RunPointer run, bool must_spill) {
   value_count_ += run->get_row_count() * run->get_columns().size();
   size_bytes_ += run->get_size_bytes();
   // A small output stays in memory, so that small queries do not depend on the disk.
-  if (!must_spill &&
-      (!memory_.should_spill() || size_bytes_ <= ReadMemory::kSmallReservationBytes / 4)) {
-    charge_.add_bytes(run->get_size_bytes());
+  if (!must_spill && (*total_bytes_ <= max_total_bytes_ || size_bytes_ <= kSmallOutputBytes)) {
+    add_resident_bytes(run->get_size_bytes());
     runs_.push_back({std::move(run)});
     return {};
   }
@@ -31,9 +31,15 @@ Result<void> TaskOutput::add_run(RunPointer run, bool must_spill) {
     ASSIGN_OR_RETURN(const uint64_t offset, file_->append_bytes(encoded));
     spilled_bytes_ += encoded.size();
     runs_.push_back({nullptr, {first, slice.end_partition}, offset, encoded.size()});
-    charge_.add_bytes(sizeof(StoredRun));
+    add_resident_bytes(sizeof(StoredRun));
   }
   return {};
+}
+
+void TaskOutput::add_resident_bytes(size_t size_bytes) {
+  permit_.add_bytes(size_bytes);
+  resident_bytes_ += size_bytes;
+  *total_bytes_ += size_bytes;
 }
 
 TaskOutputSummary TaskOutput::make_summary(uint64_t max_inline_bytes) const {

@@ -6,8 +6,8 @@
 
 #include "exec/query/row_run.h"
 #include "protocol/query_protocol.h"
-#include "tserver/exchange/query_memory.h"
 #include "tserver/exchange/spill_directory.h"
+#include "tserver/exchange/task_memory.h"
 
 namespace nyala {
 
@@ -16,10 +16,15 @@ static_assert(kRunPartitionCount == kOutputPartitionCount);
 /// One thread at a time adds runs. After the last one, it is immutable and thread-safe.
 class TaskOutput {
  public:
-  TaskOutput(QueryMemory& memory, SpillDirectory& directory)
-      : memory_(memory),
-        charge_(memory, MemoryCharge::Kind::kOutput),
+  /// The memory of all outputs of a server.
+  using TotalBytes = std::shared_ptr<std::atomic<size_t>>;
+
+  TaskOutput(WorkScheduler& scheduler, TotalBytes total_bytes, SpillDirectory& directory)
+      : permit_(scheduler, {.max_light_cpu_time = {}}),
+        total_bytes_(std::move(total_bytes)),
+        max_total_bytes_(get_max_task_bytes(scheduler)),
         file_(directory.create_file()) {}
+  ~TaskOutput() { *total_bytes_ -= resident_bytes_; }
 
   /// May write to disk.
   Result<void> add_run(RunPointer run, bool must_spill);
@@ -43,8 +48,13 @@ class TaskOutput {
     size_t size_bytes = 0;
   };
 
-  QueryMemory& memory_;
-  MemoryCharge charge_;
+  void add_resident_bytes(size_t size_bytes);
+
+  /// It has no reservation, and runs no step.
+  Permit permit_;
+  const TotalBytes total_bytes_;
+  const size_t max_total_bytes_;
+  size_t resident_bytes_ = 0;
   const std::unique_ptr<SpillFile> file_;
   uint64_t spilled_bytes_ = 0;
   std::vector<StoredRun> runs_;

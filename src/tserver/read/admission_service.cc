@@ -17,11 +17,11 @@ AdmissionService::AdmissionService(Environment& environment, RpcServer& rpc_serv
                               std::bind_front(&AdmissionService::handle_request, this));
 }
 
-void AdmissionService::track_job(std::weak_ptr<const ReadJob> job) {
-  while (!jobs_.empty() && jobs_.front().job.expired()) jobs_.pop_front();
+void AdmissionService::track_permit(const std::shared_ptr<const Permit>& permit) {
+  while (!jobs_.empty() && jobs_.front().permit.expired()) jobs_.pop_front();
   if (jobs_.size() == kMaxTrackedJobCount) measure_load();
   if (jobs_.size() == kMaxTrackedJobCount) return;
-  jobs_.emplace_back(environment_.get_loop().get_monotonic_time(), std::move(job));
+  jobs_.emplace_back(environment_.get_loop().get_monotonic_time(), permit);
 }
 
 void AdmissionService::handle_job_end() {
@@ -36,12 +36,12 @@ ScanLoad AdmissionService::measure_load() {
   size_t overload_count = 0;
   for (auto entry = jobs_.begin();
        entry != jobs_.end() && now - entry->start_time >= kLateDuration;) {
-    const std::shared_ptr<const ReadJob> job = entry->job.lock();
-    if (!job || job->is_cancelled() || job->get_priority() != TaskPriority::kShortScan) {
+    const std::shared_ptr<const Permit> permit = entry->permit.lock();
+    if (!permit || permit->is_cancelled() || permit->get_class() == WorkClass::kHeavy) {
       entry = jobs_.erase(entry);
       continue;
     }
-    const Duration lateness = now - job->get_due_time();
+    const Duration lateness = now - permit->get_due_time();
     if (lateness >= kLateDuration) ++late_count;
     if (lateness >= kOverloadDuration && ++overload_count == kLateJobCount) {
       return ScanLoad::kOverloaded;

@@ -6,16 +6,17 @@
 
 #include "io/rpc.h"
 #include "tserver/flow/query_admission.h"
-#include "tserver/read/read_job.h"
+#include "tserver/permit/permit.h"
+#include "tserver/tserver_metrics.h"
 
 namespace nyala {
 
 /// Thread ownership: the event loop.
 class AdmissionService {
  public:
-  /// The load is ScanLoad::kLate while kLateJobCount short jobs are each kLateDuration past their
-  /// due time, and ScanLoad::kOverloaded from kOverloadDuration on. A due time grows with the job's
-  /// cost, so a heavy job that yields to lighter ones is not late.
+  /// The load is ScanLoad::kLate while kLateJobCount light or medium jobs are each kLateDuration
+  /// past their due time, and ScanLoad::kOverloaded from kOverloadDuration on. A due time grows
+  /// with the job's cost, so a heavy job that yields to lighter ones is not late.
   static constexpr size_t kLateJobCount = 4;
   static constexpr Duration kLateDuration = std::chrono::milliseconds(15);
   static constexpr Duration kOverloadDuration = std::chrono::milliseconds(60);
@@ -24,7 +25,7 @@ class AdmissionService {
   AdmissionService(Environment& environment, RpcServer& rpc_server, TabletServerMetrics& metrics);
 
   /// Call these for each job that runs on the executor.
-  void track_job(std::weak_ptr<const ReadJob> job);
+  void track_permit(const std::shared_ptr<const Permit>& permit);
   void handle_job_end();
   /// True if a new query has to wait.
   bool must_wait();
@@ -35,11 +36,11 @@ class AdmissionService {
  private:
   struct TrackedJob {
     MonotonicTime start_time;
-    std::weak_ptr<const ReadJob> job;
+    std::weak_ptr<const Permit> permit;
   };
 
   void handle_request(const SharedBytes& encoded, RpcResponder responder);
-  /// Also forgets the older jobs that have ended, been cancelled or become long scans.
+  /// Also forgets the older jobs that have ended, been cancelled or become heavy.
   ScanLoad measure_load();
   void delay_query(std::weak_ptr<void> call_token, Task start_query);
   void schedule_tick();

@@ -10,15 +10,11 @@
 namespace nyala {
 namespace {
 
-/// A job yields to lighter ones that start within this multiple of its CPU time.
-constexpr int kDueTimeFactor = 4;
 /// A job that waits for the disk may run for this multiple of ReadInput::max_cpu_time.
 constexpr int kMaxRunTimeFactor = 8;
 constexpr Duration kMaxTaskCpuTime = std::chrono::milliseconds(2);
 /// Ends a task whose steps wait for the disk, and so use little CPU time.
 constexpr size_t kMaxTaskStepCount = 64;
-/// A job below this size is never rejected because of the memory of other jobs.
-constexpr size_t kSmallJobBytes = 256 << 10;
 constexpr size_t kBytesPerColumn = kMaxBlockRows * sizeof(int64_t);
 /// A block is in memory as read from its file, as decoded, and in intermediate values.
 constexpr size_t kBlockCopyCount = 3;
@@ -27,6 +23,8 @@ constexpr size_t kMaxStepBytes = 4 << 20;
 constexpr size_t kPreferredWorkerCount = 4;
 /// A smaller encoded plan is decoded without a reservation.
 constexpr size_t kLargePlanBytes = 16 << 10;
+/// So is one that takes less than this once it is decoded.
+constexpr size_t kLargeDecodedPlanBytes = 1 << 20;
 
 size_t find_max_string_bytes(std::span<const ReadTarget> targets) {
   size_t string_bytes = 0;
@@ -38,12 +36,25 @@ size_t find_max_string_bytes(std::span<const ReadTarget> targets) {
 
 }  // namespace
 
-size_t ReadResources::get_long_thread_limit() const {
-  constexpr Duration kShortScanInterval = std::chrono::milliseconds(200);
-  const size_t thread_count = environment.get_executor().get_thread_count();
-  const MonotonicTime now = environment.get_loop().get_monotonic_time();
-  return last_short_scan_time.load() > now - kShortScanInterval ? (thread_count + 1) / 2
-                                                                : thread_count;
+ReadJob::ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial_priority,
+                 Duration max_light_cpu_time)
+    : resources_(resources),
+      input_(std::move(input)),
+      owns_permit_(input_.permit == nullptr),
+      permit_(!owns_permit_
+                  ? std::exchange(input_.permit, nullptr)
+                  : std::make_shared<Permit>(
+                        resources.scheduler,
+                        PermitOptions{.call_token = input_.call_token,
+                                      .deadline = input_.deadline,
+                                      .max_light_cpu_time =
+                                          input_.has_low_priority ||
+                                                  initial_priority == TaskPriority::kLongScan
+                                              ? Duration()
+                                              : max_light_cpu_time,
+                                      .retry_bytes = input_.retry_bytes})),
+      start_time_(resources.environment.get_loop().get_monotonic_time()) {
+  if (!owns_permit_) permit_->restart_clock();
 }
 
 void ReadJob::start_job(OutcomeCallback on_done) {
@@ -74,11 +85,7 @@ bool ReadJob::reserve_added_worker() {
   for (size_t count = unused_reservation_count_; count > 0;) {
     if (unused_reservation_count_.compare_exchange_weak(count, count - 1)) return true;
   }
-  if (!resources_.memory.try_reserve_spare_bytes(get_worker_bytes(),
-                                                 worker_count_ < kPreferredWorkerCount))
-    return false;
-  added_bytes_ += get_worker_bytes();
-  return true;
+  return permit_->try_add_spare_bytes(get_worker_bytes(), worker_count_ < kPreferredWorkerCount);
 }
 
 bool ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
@@ -89,42 +96,18 @@ bool ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
 }
 
 void ReadJob::release_response() {
-  get_queue().submit_task(get_due_time(),
-                          [self = shared_from_this()] { self->finish_worker(nullptr, true); });
-}
-
-TaskPriority ReadJob::get_priority() const {
-  const Duration remaining_time(remaining_nanoseconds_.load());
-  const Duration limit = remaining_time > Duration() ? kMaxEstimatedCpuTime : max_short_cpu_time_;
-  return get_cpu_time() + remaining_time < limit ? initial_priority_ : TaskPriority::kLongScan;
-}
-
-MonotonicTime ReadJob::get_due_time() const {
-  return start_time_ + kDueTimeFactor * (get_cpu_time() + Duration(remaining_nanoseconds_.load()));
-}
-
-ReadQueue& ReadJob::get_queue() const {
-  return get_priority() == TaskPriority::kShortScan ? resources_.short_queue
-                                                    : resources_.long_queue;
-}
-
-size_t ReadJob::count_available_threads() const {
-  if (get_priority() == TaskPriority::kShortScan) return count_idle_threads();
-  // The due times of this job's own tasks are from earlier estimates.
-  const MonotonicTime due_time = get_due_time();
-  return resources_.long_queue.count_available_threads(due_time + (due_time - start_time_) / 2);
+  permit_->submit_step([self = shared_from_this()] { self->finish_worker(nullptr, true); });
 }
 
 bool ReadJob::is_executor_saturated() const {
-  return get_queue().get_waiting_count() >=
+  return permit_->get_queue().get_waiting_count() >=
          resources_.environment.get_executor().get_thread_count();
 }
 
 void ReadJob::submit_worker(WorkerState state) {
-  get_queue().submit_task(get_due_time(),
-                          [self = shared_from_this(), state = std::move(state)] mutable {
-                            self->run_worker(std::move(state));
-                          });
+  permit_->submit_step([self = shared_from_this(), state = std::move(state)] mutable {
+    self->run_worker(std::move(state));
+  });
 }
 
 void ReadJob::run_worker(WorkerState state) {
@@ -134,15 +117,16 @@ void ReadJob::run_worker(WorkerState state) {
   Duration step_start = task_start;
   if (!state.worker) {
     Result<bool> is_started = start_first_worker(state);
-    if (!is_started) return finish_worker(nullptr, std::move(is_started));
-    if (!*is_started || (state.worker && !reserve_memory(state))) return;
+    if (is_started.value_or(false) && state.worker) is_started = reserve_memory(state);
+    if (!is_started) return finish_worker(std::move(state.worker), std::move(is_started));
+    if (!*is_started) return;
   }
   for (size_t step = 1;; ++step) {
     Result<bool> is_finished = run_step(state);
     const bool has_more_steps = !is_finished.value_or(true);
     if (!has_more_steps) finish_worker(std::move(state.worker), std::move(is_finished));
     const Duration step_end = executor.get_thread_cpu_time();
-    cpu_nanoseconds_ += (step_end - std::exchange(step_start, step_end)).count();
+    permit_->add_cpu_time(step_end - std::exchange(step_start, step_end));
     if (has_more_steps && step < kMaxTaskStepCount && step_end - task_start < kMaxTaskCpuTime) {
       continue;
     }
@@ -164,14 +148,9 @@ void ReadJob::finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> las
 }
 
 Result<void> ReadJob::check_call() const {
-  if (is_cancelled()) {
-    return make_error(ErrorCode::kCancelled, "the client has cancelled the read or disconnected");
-  }
-  if (resources_.environment.get_loop().get_monotonic_time() >= input_.deadline) {
-    return make_error(ErrorCode::kTimedOut, "the read did not finish within its timeout");
-  }
+  RETURN_IF_ERROR(permit_->check_deadline());
   if (input_.max_cpu_time &&
-      (get_cpu_time() + Duration(remaining_nanoseconds_.load()) > *input_.max_cpu_time ||
+      (permit_->get_expected_time() > *input_.max_cpu_time ||
        get_elapsed_time() - queue_wait_ > kMaxRunTimeFactor * *input_.max_cpu_time)) {
     return make_error(ErrorCode::kTimedOut, "the read needs more time than its batch allows");
   }
@@ -187,6 +166,7 @@ Result<bool> ReadJob::start_first_worker(WorkerState& state) {
     ASSIGN_OR_RETURN(const bool is_reserved, reserve_plan_memory());
     if (!is_reserved) return false;
   }
+  if (plan_bytes_ != 0) permit_->add_bytes(plan_bytes_);
   ASSIGN_OR_RETURN(std::unique_ptr<ReadWorker> worker, prepare_job());
   state = input_.runs_on_event_loop ? WorkerState{.worker = std::move(worker)}
                                     : make_worker_state(std::move(worker));
@@ -196,27 +176,26 @@ Result<bool> ReadJob::start_first_worker(WorkerState& state) {
 Result<bool> ReadJob::reserve_plan_memory() {
   if (get_encoded_plan().size() < kLargePlanBytes) return true;
   ASSIGN_OR_RETURN(const size_t plan_bytes, estimate_plan_bytes(get_encoded_plan()));
-  if (plan_bytes <= ReadMemory::kSmallReservationBytes) return true;
+  if (plan_bytes <= kLargeDecodedPlanBytes) return true;
   if (plan_bytes > resources_.get_max_plan_bytes()) {
     return make_error(ErrorCode::kLimitExceeded,
                       "the scan's constants and keys need {} bytes, and the server's memory limit "
                       "allows {}",
                       plan_bytes, resources_.get_max_plan_bytes());
   }
-  // A second wait could deadlock, so this also covers the largest block, whichever columns are
-  // read.
+  // A permit waits only once, so this also covers the largest block, whichever columns are read.
   plan_bytes_ = plan_bytes;
-  reserved_bytes_ = plan_bytes + input_.growth_reservation_bytes +
-                    kBlockCopyCount * find_max_string_bytes(input_.targets);
-  return resources_.memory.reserve_bytes(reserved_bytes_,
-                                         [self = shared_from_this()] { self->submit_worker({}); });
+  return permit_->reserve_memory(
+      plan_bytes + kBlockCopyCount * find_max_string_bytes(input_.targets),
+      [self = shared_from_this()] { self->submit_worker({}); });
 }
 
 Result<bool> ReadJob::run_step(WorkerState& state) {
   if (has_failed_ || !state.worker) return true;
   RETURN_IF_ERROR(check_call());
   ASSIGN_OR_RETURN(const bool is_finished, state.worker->run_step());
-  if (account_memory(state) && !is_finished) RETURN_IF_ERROR(check_memory());
+  account_memory(state);
+  if (!is_finished) RETURN_IF_ERROR(check_memory());
   return is_finished;
 }
 
@@ -271,28 +250,24 @@ ReadJob::WorkerState ReadJob::make_worker_state(std::unique_ptr<ReadWorker> work
           .scratch_bytes = block_bytes_};
 }
 
-bool ReadJob::reserve_memory(WorkerState& state) {
-  if (plan_bytes_ != 0) {
-    const size_t excess_bytes =
-        std::max(plan_bytes_ + input_.growth_reservation_bytes + get_worker_bytes(),
-                 reserved_bytes_) -
-        reserved_bytes_;
-    added_bytes_ += excess_bytes;
-    resources_.memory.add_bytes(excess_bytes);
-    return true;
-  }
-  reserved_bytes_ = input_.growth_reservation_bytes + get_worker_bytes();
+Result<bool> ReadJob::reserve_memory(WorkerState& state) {
   waiting_worker_ = std::move(state);
-  const bool is_reserved =
-      resources_.memory.reserve_bytes(reserved_bytes_, [self = shared_from_this()] {
+  const Result<bool> is_reserved =
+      permit_->reserve_memory(get_worker_bytes(), [self = shared_from_this()] {
         self->queue_wait_ = self->get_elapsed_time();
+        self->permit_->add_bytes(self->get_worker_bytes());
         self->submit_worker(std::move(self->waiting_worker_));
       });
-  if (is_reserved) state = std::move(waiting_worker_);
-  return is_reserved;
+  if (is_reserved && !*is_reserved) return false;
+  state = std::move(waiting_worker_);
+  RETURN_IF_ERROR(is_reserved);
+  permit_->add_bytes(get_worker_bytes());
+  // An earlier reservation of the permit may not cover the worker.
+  if (plan_bytes_ != 0 || !owns_permit_) RETURN_IF_ERROR(permit_->check_memory());
+  return true;
 }
 
-bool ReadJob::account_memory(WorkerState& state) {
+void ReadJob::account_memory(WorkerState& state) {
   const auto raise_size = [](size_t& accounted_bytes, size_t size_bytes) {
     return size_bytes > accounted_bytes ? size_bytes - std::exchange(accounted_bytes, size_bytes)
                                         : 0;
@@ -300,31 +275,18 @@ bool ReadJob::account_memory(WorkerState& state) {
   const size_t state_growth_bytes = raise_size(state.state_bytes, state.worker->get_size_bytes());
   const size_t growth_bytes =
       2 * state_growth_bytes + raise_size(state.scratch_bytes, state.worker->get_scratch_bytes());
-  if (growth_bytes == 0) return false;
+  if (growth_bytes == 0) return;
   state_bytes_ += state_growth_bytes;
-  const size_t grown_bytes = grown_bytes_ += growth_bytes;
-  const size_t unreserved_bytes =
-      std::min(growth_bytes, grown_bytes - std::min(grown_bytes, input_.growth_reservation_bytes));
-  added_bytes_ += unreserved_bytes;
-  resources_.memory.add_bytes(unreserved_bytes);
-  return true;
+  permit_->add_bytes(growth_bytes);
 }
 
 Result<void> ReadJob::check_memory() {
-  ReadMemory& memory = resources_.memory;
   if (const size_t state_bytes = state_bytes_; state_bytes > resources_.get_max_state_bytes()) {
     return make_error(ErrorCode::kLimitExceeded,
                       "the scan's state has {} bytes, and the server's memory limit allows {}",
                       state_bytes, resources_.get_max_state_bytes());
   }
-  if (!memory.is_exhausted() || added_bytes_ <= kSmallJobBytes ||
-      grown_bytes_ <= input_.growth_reservation_bytes || memory.acquire_priority(this)) {
-    return {};
-  }
-  needs_more_memory_ = true;
-  return make_error(ErrorCode::kResourceExhausted,
-                    "all scans need {} bytes, and the server's memory limit allows at most {}",
-                    memory.get_used_bytes(), memory.get_limit_bytes());
+  return permit_->check_memory();
 }
 
 void ReadJob::prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const {
@@ -425,27 +387,22 @@ void ReadJob::finish_job() {
                   .cpu_time = get_cpu_time(),
                   .queue_wait = queue_wait_,
                   .run_time = get_elapsed_time() - queue_wait_};
-  if (needs_more_memory_ && !outcome.response &&
+  if (owns_permit_ && permit_->get_retry_bytes() != 0 && !outcome.response &&
       outcome.response.error().code == ErrorCode::kResourceExhausted) {
-    // The reservation grows geometrically, so a job is repeated only a few times.
-    const size_t grown_bytes = std::max<size_t>(grown_bytes_, kSmallJobBytes);
     outcome.needs_more_memory = true;
-    input_.growth_reservation_bytes =
-        std::clamp(resources_.memory.get_limit_bytes() / 2, grown_bytes / 2 * 3, 4 * grown_bytes);
+    input_.retry_bytes = permit_->get_retry_bytes();
   }
   // The last reference to a snapshot may free much memory, which the event loop should not do.
   for (ReadTarget& target : input_.targets) target.snapshot.reset();
   outcome.input = std::move(input_);
-  resources_.memory.release_priority(this);
-  resources_.environment.get_loop().post_task(
-      [&resources = resources_, reserved_bytes = reserved_bytes_, added_bytes = added_bytes_.load(),
-       on_done = std::move(on_done_), outcome = std::move(outcome)] mutable {
-        on_done(std::move(outcome));
-        // The response is now in the socket's queue.
-        resources.memory.set_response_bytes(
-            resources.environment.get_network().get_memory_usage().response_bytes);
-        resources.memory.release_bytes(reserved_bytes, added_bytes);
-      });
+  resources_.environment.get_loop().post_task([&resources = resources_, permit = permit_,
+                                               on_done = std::move(on_done_),
+                                               outcome = std::move(outcome)] mutable {
+    on_done(std::move(outcome));
+    // The response is now in the socket's queue, so the permit need not cover it any longer.
+    resources.memory.set_response_bytes(
+        resources.environment.get_network().get_memory_usage().response_bytes);
+  });
 }
 
 }  // namespace nyala

@@ -17,8 +17,7 @@
 #include "storage/clustered_copies.h"
 #include "storage/tablet_store.h"
 #include "tablet/tablet_descriptor.h"
-#include "tserver/read/read_memory.h"
-#include "tserver/read/read_queue.h"
+#include "tserver/permit/permit.h"
 #include "tserver/tserver_metrics.h"
 
 namespace nyala {
@@ -27,23 +26,11 @@ namespace nyala {
 struct ReadResources {
   Environment& environment;
   TabletServerMetrics& metrics;
-  ReadMemory& memory;
+  WorkScheduler& scheduler;
   /// Null if they are turned off.
   ScanCache* scan_cache = nullptr;
   ClusteredCopies* clustered_copies = nullptr;
-  ReadQueue short_queue{environment.get_executor(), TaskPriority::kShortScan};
-  ReadQueue long_queue{environment.get_executor(), TaskPriority::kLongScan,
-                       [this] { return get_long_thread_limit(); }};
-  /// When the last scan ended that needed less than ReadJob::kShortScanCpuTime.
-  std::atomic<MonotonicTime> last_short_scan_time = MonotonicTime::min();
-
-  /// Long scans leave half of the CPUs idle while short ones keep arriving, because a lower
-  /// priority alone would make each of their wake-ups wait for a time slice.
-  size_t get_long_thread_limit() const;
-  /// Runs about a millisecond of a heavy query's work that belongs to no job, within that limit.
-  void submit_long_task(Task task) {
-    long_queue.submit_task(environment.get_loop().get_monotonic_time(), std::move(task));
-  }
+  MemoryPool& memory = scheduler.get_memory();
 
   /// The limit on the state of one read, which needs as much again to grow or to be encoded.
   size_t get_max_state_bytes() const { return memory.get_limit_bytes() / 2; }
@@ -83,14 +70,16 @@ struct ReadInput {
   /// The job tries to run on the event loop, which saves two thread wake-ups. It then fails unless
   /// it only looks up a few cached rows.
   bool runs_on_event_loop = false;
-  /// The job runs with TaskPriority::kLongScan from its start.
+  /// The job is heavy from its start.
   bool has_low_priority = false;
   /// The job runs even if it has no targets, because it reads something else.
   bool runs_without_targets = false;
   /// If set, the job fails with kTimedOut once it expects to need more, or has run for much longer.
   std::optional<Duration> max_cpu_time;
-  /// What the job reserves for the growth of its state, because an earlier run could not grow.
-  size_t growth_reservation_bytes = 0;
+  /// See PermitOptions.
+  size_t retry_bytes = 0;
+  /// If set, the job continues under this permit, whose owner repeats it after a lack of memory.
+  std::shared_ptr<Permit> permit;
   /// See ScanResponse.
   Timestamp catalog_commit_time;
   uint64_t announced_key_bits = 0;
@@ -118,14 +107,11 @@ class ReadWorker {
   virtual size_t get_scratch_bytes() const = 0;
 };
 
-/// A job holds no thread for more than about two milliseconds at a time, and drops to
-/// TaskPriority::kLongScan once it expects to need kMaxEstimatedCpuTime in all or, without an
-/// estimate, has used kShortScanCpuTime. A job with one worker that ends
-/// within its first task costs one hand-off to the executor and one back.
+/// A job runs under one Permit, and holds no thread for more than about two milliseconds at a time.
+/// A job with one worker that ends within its first task costs one hand-off to the executor and one
+/// back.
 class ReadJob : public std::enable_shared_from_this<ReadJob> {
  public:
-  static constexpr Duration kShortScanCpuTime = std::chrono::milliseconds(50);
-  static constexpr Duration kMaxEstimatedCpuTime = std::chrono::milliseconds(250);
   static constexpr uint64_t kMaxResultBytes = kMaxMessageBytes - (8 << 20);
 
   struct Outcome {
@@ -145,26 +131,15 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   };
   using OutcomeCallback = std::move_only_function<void(Outcome)>;
 
-  /// `max_short_cpu_time` replaces kShortScanCpuTime for this job.
+  /// With TaskPriority::kLongScan, the job is heavy from its start. See PermitOptions for the last
+  /// parameter.
   ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial_priority,
-          Duration max_short_cpu_time = kShortScanCpuTime)
-      : resources_(resources),
-        call_token_(input.call_token),
-        input_(std::move(input)),
-        initial_priority_(input_.has_low_priority ? TaskPriority::kLongScan : initial_priority),
-        max_short_cpu_time_(max_short_cpu_time),
-        start_time_(resources.environment.get_loop().get_monotonic_time()) {}
+          Duration max_light_cpu_time = PermitOptions::kDefaultLightCpuTime);
   virtual ~ReadJob() = default;
 
   /// `on_done` runs on the event loop.
   void start_job(OutcomeCallback on_done);
-  /// These three are thread-safe. The priority is that of the job's next task.
-  TaskPriority get_priority() const;
-  /// Tasks run in this order: the job's start, plus a multiple of its estimated CPU time. So a
-  /// light job overtakes a heavy one, but not indefinitely, and equal jobs finish one after
-  /// another.
-  MonotonicTime get_due_time() const;
-  bool is_cancelled() const { return call_token_.expired(); }
+  const Permit& get_permit() const { return *permit_; }
 
  protected:
   /// The plan that prepare_job decodes. If it is large, its memory is reserved before that.
@@ -209,20 +184,20 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// TabletStore::prefetch_metadata of each target. All but kColumnDepth precede prepare_job.
   void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const;
   /// Sets the estimate of the CPU time that is yet to come.
-  void set_remaining_time(Duration time) { remaining_nanoseconds_ = time.count(); }
+  void set_remaining_time(Duration time) { permit_->set_remaining_time(time); }
   /// True if so many tasks wait for a thread that a further worker would only add a merge.
   bool is_executor_saturated() const;
   /// The threads of the job's pool for which there is no task.
-  size_t count_idle_threads() const { return get_queue().count_idle_threads(); }
-  /// In the long-scan pool, this adds the threads of the reads that are due much later.
-  size_t count_available_threads() const;
+  size_t count_idle_threads() const { return permit_->get_queue().count_idle_threads(); }
+  /// Unless the job is light, this adds the threads of the reads that are due much later.
+  size_t count_available_threads() const { return permit_->count_available_threads(); }
   Duration get_elapsed_time() const {
     return resources_.environment.get_loop().get_monotonic_time() - start_time_;
   }
   /// The time until the first step, which includes any wait for memory.
   Duration get_queue_wait() const { return queue_wait_; }
   /// The CPU time of the steps that have ended.
-  Duration get_cpu_time() const { return Duration(cpu_nanoseconds_.load()); }
+  Duration get_cpu_time() const { return permit_->get_cpu_time(); }
 
   ReadResources& get_resources() const { return resources_; }
   /// Constant from prepare_job on.
@@ -239,7 +214,6 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void open_snapshots();
   Result<void> open_snapshot(ReadTarget& target) const;
   void run_on_event_loop();
-  ReadQueue& get_queue() const;
   void submit_worker(WorkerState state);
   /// A null worker is the first one, which has yet to prepare the job.
   void run_worker(WorkerState state);
@@ -250,23 +224,21 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   Result<bool> start_first_worker(WorkerState& state);
   Result<bool> reserve_plan_memory();
   /// Returns false if `state` was moved into the queue of waiting reads.
-  bool reserve_memory(WorkerState& state);
+  Result<bool> reserve_memory(WorkerState& state);
   /// Takes over the reservation of a finished worker, or makes one of spare memory.
   bool reserve_added_worker();
   WorkerState make_worker_state(std::unique_ptr<ReadWorker> worker) const;
   size_t get_worker_bytes() const;
-  /// Returns true if the worker has outgrown its previous size.
-  bool account_memory(WorkerState& state);
+  void account_memory(WorkerState& state);
   Result<void> check_memory();
   void finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> last_step);
   void finish_job();
 
   ReadResources& resources_;
-  /// A copy, because input_ is moved out when the job ends.
-  const std::weak_ptr<void> call_token_;
+  /// It is moved out when the job ends.
   ReadInput input_;
-  const TaskPriority initial_priority_;
-  const Duration max_short_cpu_time_;
+  const bool owns_permit_;
+  const std::shared_ptr<Permit> permit_;
   const MonotonicTime start_time_;
   Duration queue_wait_{};
   OutcomeCallback on_done_;
@@ -276,20 +248,12 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   std::atomic<size_t> worker_count_ = 0;
   /// The reservations of finished workers that no other worker has taken over.
   std::atomic<size_t> unused_reservation_count_ = 0;
-  std::atomic<Duration::rep> cpu_nanoseconds_ = 0;
-  std::atomic<Duration::rep> remaining_nanoseconds_ = 0;
   size_t block_bytes_ = 0;
   size_t result_bytes_ = 0;
   /// Zero unless reserve_plan_memory has made the reservation.
   size_t plan_bytes_ = 0;
-  /// This job's share of ReadMemory: the first worker's reservation, and everything else.
-  size_t reserved_bytes_ = 0;
-  std::atomic<size_t> added_bytes_ = 0;
   /// The size of all workers' states beyond their reservations.
   std::atomic<size_t> state_bytes_ = 0;
-  /// All growth of the workers, with the part that ReadInput::growth_reservation_bytes covers.
-  std::atomic<size_t> grown_bytes_ = 0;
-  std::atomic<bool> needs_more_memory_ = false;
   std::atomic<bool> has_failed_ = false;
   std::mutex failure_mutex_;
   std::optional<Error> error_;              ///< Guarded by failure_mutex_.

@@ -52,13 +52,13 @@ std::string_view describe_rejection(ErrorCode code) {
 }  // namespace
 
 ReadService::ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-                         TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
+                         TabletRegistry& registry, WorkScheduler& scheduler, ScanCache* scan_cache,
                          ClusteredCopies* clustered_copies, TabletServerMetrics& metrics,
                          TimestampSource& timestamps)
     : host_(host),
       registry_(registry),
       timestamps_(timestamps),
-      resources_{environment, metrics, memory, scan_cache, clustered_copies},
+      resources_{environment, metrics, scheduler, scan_cache, clustered_copies},
       admission_(environment, rpc_server, metrics),
       warmer_(resources_, host, registry) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
@@ -379,12 +379,12 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
 void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
   const bool is_tracked = !input.runs_on_event_loop && !input.targets.empty();
   const std::shared_ptr<ReadJob> job = read->create_job(std::move(input));
-  if (is_tracked) admission_.track_job(job);
+  if (is_tracked) admission_.track_permit({job, &job->get_permit()});
   job->start_job([this, is_tracked, read = std::move(read)](ReadJob::Outcome outcome) mutable {
     if (is_tracked) admission_.handle_job_end();
-    if (read->has_plan && outcome.cpu_time < ReadJob::kShortScanCpuTime &&
-        !read->continues_stream) {
-      resources_.last_short_scan_time = resources_.environment.get_loop().get_monotonic_time();
+    if (read->has_plan && !read->continues_stream && outcome.response &&
+        outcome.cpu_time < PermitOptions::kDefaultLightCpuTime) {
+      resources_.scheduler.record_light_read();
     }
     if (!outcome.response &&
         (std::exchange(outcome.input.runs_on_event_loop, false) || outcome.needs_more_memory)) {
@@ -400,14 +400,13 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
 void ReadService::finish_job(std::unique_ptr<Read> read, Result<std::string> response) {
   const Timestamp snapshot = read->latest_snapshot;
   if (!snapshot) return finish_read(*read, std::move(response));
-  const size_t size_bytes = response ? response->size() : 0;
-  resources_.memory.add_bytes(size_bytes);
+  auto permit = std::make_unique<Permit>(resources_.scheduler, PermitOptions());
+  permit->add_bytes(response ? response->size() : 0);
   timestamps_.wait_until_issued(
       snapshot, /*fetch_number=*/{},
-      [this, size_bytes, read = std::move(read),
+      [this, permit = std::move(permit), read = std::move(read),
        response = std::move(response)](const Result<void>& issued) mutable {
         finish_read(*read, issued.and_then([&] { return std::move(response); }));
-        resources_.memory.release_bytes(0, size_bytes);
       });
 }
 

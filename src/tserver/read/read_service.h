@@ -38,7 +38,7 @@ class ReadService {
 
   /// Registers its handlers with `rpc_server`.
   ReadService(Environment& environment, RpcServer& rpc_server, ReplicaHost& host,
-              TabletRegistry& registry, ReadMemory& memory, ScanCache* scan_cache,
+              TabletRegistry& registry, WorkScheduler& scheduler, ScanCache* scan_cache,
               ClusteredCopies* clustered_copies, TabletServerMetrics& metrics,
               TimestampSource& timestamps);
 

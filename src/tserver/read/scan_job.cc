@@ -236,13 +236,15 @@ void ScanJob::start_block_scan(bool is_whole_table) {
     directories.push_back(target.snapshot->open_directory(selection));
   }
   // A background scan exists to load pages, which a hit would skip.
-  const bool is_background = get_priority() == TaskPriority::kLongScan;
+  const bool is_background = get_permit().get_class() == WorkClass::kHeavy;
   BlockScanOptions options{.cache = is_background ? nullptr : get_resources().scan_cache,
                            .table_id = targets.front().descriptor->table_id,
                            .is_descending = selection.is_descending};
+  ClusteredCopies::Substitution substitution;
   if (ClusteredCopies* copies = get_resources().clustered_copies;
       copies != nullptr && !is_background) {
-    const auto substitution = copies->substitute_blocks(options.table_id, *plan_, directories);
+    substitution = copies->substitute_blocks(options.table_id, *plan_, directories);
+    if (substitution.selection) options.selection = &*substitution.selection;
     if (substitution.uses_copy) {
       options.cache = nullptr;
       get_resources().metrics.clustered_scans.Increment();
@@ -268,7 +270,7 @@ bool ScanJob::is_server_idle() const {
   Environment& environment = get_resources().environment;
   return get_queue_wait() < kMaxIdleQueueWait &&
          count_idle_threads() + 1 >= environment.get_executor().get_thread_count() &&
-         get_resources().last_short_scan_time.load() <
+         get_resources().scheduler.get_last_light_time() <
              environment.get_loop().get_monotonic_time() - kMinIdleTime;
 }
 

@@ -18,7 +18,8 @@ constexpr uint64_t kMinWorkerRowCount = 1 << 20;
 class BuildJob final : public ReadJob {
  public:
   BuildJob(ReadResources& resources, ReadInput input, BuildViewRequest request)
-      : ReadJob(resources, std::move(input), TaskPriority::kShortScan),
+      // Many light queries wait for a build.
+      : ReadJob(resources, std::move(input), TaskPriority::kShortScan, Permit::kMaxMediumCpuTime),
         request_(std::move(request)) {}
 
  private:

@@ -1,0 +1,42 @@
+# Work permits
+
+## Problem
+
+Reads had six mechanisms of admission. Four divided a server's threads and memory: `ReadQueue`, `ReadMemory`, `QueryMemory` and `TaskAdmission`.
+
+- Any reservation above 1 MiB waited in one queue, behind those of exports and of repeated heavy scans. A scan of a text column needs more than that.
+- A scan kept the threads of the dashboards while it expected to need less than 250 ms.
+- Heavy reads got half of the threads, whatever was idle, and a load was applied at the priority of queries.
+- Under a container's quota the threads' priorities have no effect: once the quota is used, all threads stop until the period ends.
+
+## Design
+
+[work-scheduling.md](../../docs/internals/work-scheduling.md) has the rules. One `Permit` replaces those four.
+
+| Question | Options | Choice |
+|---|---|---|
+| Classes | Two, with the limit at 20 ms | Then an uncached dashboard of 30 ms would wait for the memory of heavy queries, and would escape the [admission before the snapshot](read-overload.md). So there is a medium class |
+| Memory of a permit that changes its class | Keep it in the light account | New permits would carry memory into the heavy class without a bound. It moves to the next account that has room, or starts again, which wastes at most 250 ms |
+| CPU time of heavy work | `SCHED_IDLE` | A step that holds a store's mutex would get 0.3% of a contended CPU, and an unprivileged thread cannot return from that policy |
+| | The cgroup's own usage counter | It would see the other processes of a container, but needs code per cgroup version, and the simulator has none |
+| | **The process's CPU time, sampled every 10 ms while heavy steps exist** | The thread limit alternates around a fractional budget, so it works with one CPU too |
+| Loads beside heavy reads | One queue by due time | A load's steps are always due, so a scan with an estimate of 10 s would wait for 40 s. Groups get equal time instead, which is also where a resource group's weight belongs |
+
+## Wrong guesses
+
+- **Slices of large transactions as heavy work.** Small writes and reads of the same tablet are applied between slices, so they inherited the heavy queue's wait, and two scenarios of
+  `long_transaction_test.cc` failed. They stay in the write pool.
+- **Bulk applies as heavy work at all times.** Two overload scenarios timed out, because the applies then had fewer threads although no query needed them. They are heavy only for a second after a light read.
+- The queues outlived the storage at a shutdown, so a waiting job freed its snapshots too late. `WorkScheduler::drop_work` now runs first.
+
+## What remains
+
+| Work | State | Design |
+|---|---|---|
+| `QueryAdmission` | Stays, and reads the permits' due times | It delays a query before its snapshot exists, and so before any permit |
+| `ReadLimiter` | Stays, and reads the due time of the running step | A device is a third resource |
+| The gateway's slots | Stay | Another process |
+| Flushes, merges, index builds, copies | No permit. They only reduce the budget | Their tasks take up to seconds, and must first be cut into steps |
+| Memory of bulk writes | `FlowController` | |
+| Heavy reads under overload | They wait for memory and threads until their deadline. Only 4,096 waiters cause a rejection | Reject a heavy first run when the oldest heavy waiter is older than 250 ms. The client retries that error today, so it needs a final one |
+| Resource groups | None | Make `WorkGroup` an ID from the request, divide a step's time by the group's weight, and give `MemoryPool` a limit per group |

@@ -1,0 +1,35 @@
+// The memory of the tasks and outputs of distributed queries.
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "tserver/permit/permit.h"
+
+namespace nyala {
+
+/// The limit on the resident outputs together, and on the fetched inputs and the state of one task.
+inline size_t get_max_task_bytes(const WorkScheduler& scheduler) {
+  return scheduler.get_memory().get_limit_bytes() / 4;
+}
+
+/// The inputs and the state of one run of a task, which count toward its permit. Thread-safe.
+class TaskMemory {
+ public:
+  TaskMemory(WorkScheduler& scheduler, PermitOptions options)
+      : permit_(std::make_shared<Permit>(scheduler, std::move(options))),
+        limit_bytes_(get_max_task_bytes(scheduler)) {}
+
+  const std::shared_ptr<Permit>& get_permit() const { return permit_; }
+  size_t get_bytes() const { return size_bytes_; }
+  /// Errors: kLimitExceeded if the task is too large by itself, and that of Permit::check_memory.
+  Result<void> add_bytes(size_t size_bytes);
+  void remove_bytes(size_t size_bytes);
+
+ private:
+  const std::shared_ptr<Permit> permit_;
+  const size_t limit_bytes_;
+  std::atomic<size_t> size_bytes_ = 0;
+};
+
+}  // namespace nyala

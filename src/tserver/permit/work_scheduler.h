@@ -1,0 +1,68 @@
+// Divides a server's threads and the memory of its reads among its permits.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <memory>
+
+#include "tserver/permit/cpu_budget.h"
+#include "tserver/permit/memory_pool.h"
+#include "tserver/permit/step_queue.h"
+
+namespace nyala {
+
+/// Light steps have their own threads. All others share the heavy ones, which have a lower priority
+/// and, while light reads keep arriving, a CpuBudget. Thread-safe.
+class WorkScheduler {
+ public:
+  /// See MemoryPool for the last two.
+  WorkScheduler(Environment& environment, size_t memory_limit_bytes,
+                std::function<void()> on_memory_growth);
+  WorkScheduler(const WorkScheduler&) = delete;
+
+  /// Destroys the work that waits for a thread or for memory. Call it after
+  /// Environment::stop_tasks, before anything that this work refers to is destroyed. Permits may
+  /// outlive the scheduler.
+  void drop_work();
+
+  Environment& get_environment() const { return environment_; }
+  MemoryPool& get_memory() const { return *memory_; }
+  StepQueue& get_light_queue() { return light_queue_; }
+  /// Use submit_heavy_step instead of its submit_step.
+  StepQueue& get_heavy_queue() { return heavy_queue_; }
+
+  void submit_heavy_step(WorkGroup group, MonotonicTime due_time, Task step);
+  /// The same for a step that is due now, and whose memory another permit or account covers.
+  void submit_heavy_step(WorkGroup group, Task step) {
+    submit_heavy_step(group, environment_.get_loop().get_monotonic_time(), std::move(step));
+  }
+
+  /// A heavy step while light reads keep arriving, and otherwise an ordinary write.
+  void submit_bulk_write(Task step);
+
+  /// Call it when a light read has ended.
+  void record_light_read() { last_light_time_ = environment_.get_loop().get_monotonic_time(); }
+  MonotonicTime get_last_light_time() const { return last_light_time_; }
+
+ private:
+  friend class Permit;
+
+  bool has_recent_light_read() const;
+  /// Repeats on the event loop while there are heavy steps.
+  void update_thread_limit();
+
+  Environment& environment_;
+  const std::shared_ptr<MemoryPool> memory_;
+  StepQueue light_queue_;
+  StepQueue heavy_queue_;
+  std::atomic<MonotonicTime> last_light_time_ = MonotonicTime::min();
+  std::atomic<bool> is_update_scheduled_ = false;
+
+  /// These belong to the event loop. The times are those of the last sample.
+  CpuBudget budget_;
+  MonotonicTime sample_time_;
+  Duration process_time_{};
+  Duration heavy_time_{};
+};
+
+}  // namespace nyala
