@@ -137,8 +137,7 @@ function describeVolumes(server) {
     .map(({ name, value: totalBytes }) => {
       const path = name.slice(prefix.length);
       const freeBytes = getMetric(server, `nyala_volume_free_bytes:${path}`);
-      // A server of release 0.5.0 does not report its used space.
-      const usedBytes = getMetric(server, `nyala_volume_used_bytes:${path}`) || totalBytes - freeBytes;
+      const usedBytes = getMetric(server, `nyala_volume_used_bytes:${path}`);
       // As in df, reserved blocks are neither used nor free.
       return { path, usedBytes, totalBytes, percentage: Math.ceil((100 * usedBytes) / (usedBytes + freeBytes)) };
     });

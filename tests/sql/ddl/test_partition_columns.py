@@ -29,6 +29,25 @@ def test_stored_merge_writes_its_own_column(gateway_pair):
     assert rows == [(1, 2, None), (2, 3, None)]
 
 
+@pytest.mark.parametrize("command", ["DROP speed", "ALTER speed TYPE text"])
+def test_view_and_privilege_of_a_later_column_remain(gateway_pair, command):
+    execute_statements(
+        gateway_pair.owner,
+        TRUCKS_SQL,
+        "CREATE VIEW weights AS SELECT weight FROM north",
+        f"GRANT SELECT (weight) ON north TO {gateway_pair.name}",
+        f"ALTER TABLE trucks {command}",
+        "INSERT INTO north (id) VALUES (2)",
+    )
+    for index in range(2):
+        weights = try_statement(gateway_pair.open_session(index), "TABLE weights ORDER BY 1")
+        assert weights == [(7,), (12000,)]
+        reader = gateway_pair.open_role_session(index)
+        assert try_statement(reader, "SELECT weight FROM north ORDER BY 1") == weights
+    assert try_statement(gateway_pair.owner, "ALTER TABLE trucks ALTER weight TYPE int8") == "0A000"
+    assert try_statement(gateway_pair.owner, "ALTER TABLE trucks DROP weight") == "2BP01"
+
+
 def test_row_values_outlive_a_dropped_column(session):
     execute_statements(
         session,

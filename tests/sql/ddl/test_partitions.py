@@ -126,7 +126,7 @@ def test_unsupported_statements_change_nothing(session, schema_name, events):
         "ALTER TABLE late RENAME note TO remark",
         "ALTER VIEW late RESET (check_option)",
         "CREATE OR REPLACE VIEW late AS TABLE events",
-        "ALTER TABLE events DROP note",
+        "ALTER TABLE events ALTER weight TYPE bigint",
         "DROP DOMAIN weight CASCADE",
         f"DROP SCHEMA {schema_name}_old CASCADE",
         "DELETE FROM ONLY events",

@@ -10,6 +10,6 @@
 
 **Fix.** A column keeps its number. A dropped one leaves a gap, as in a table, and a converted one changes in place. `CREATE OR REPLACE VIEW` rejects gaps, so the gateway stores the view's query itself. The rewriting of joins is deleted.
 
-**Cost.** A dump shows a `NULL` for each gap in the partition's query, which a restore ignores. A view of a later column still blocks the statement, because a gateway of 0.5.0 would drop it in its replay.
+**Cost.** A dump shows a `NULL` for each gap in the partition's query, which a restore ignores. Until 0.7.0, a view of a later column blocked the statement, because a gateway of 0.5.0 would have dropped it in its replay.
 
 **Test.** `test_stored_merge_writes_its_own_column` in `tests/sql/ddl/test_partition_columns.py`.

@@ -35,16 +35,6 @@ List* list_columns(Oid relation_id) {
   return columns;
 }
 
-/// Returns the number of leading columns of a partition that `commands` neither drop nor convert.
-int count_unchanged_columns(Oid view_id, int column_count, List* commands) {
-  foreach_node(AlterTableCmd, command, commands) {
-    if (command->subtype != AT_DropColumn && command->subtype != AT_AlterColumnType) continue;
-    if (const int number = get_attnum(view_id, command->name); number > 0)
-      column_count = std::min(column_count, number - 1);
-  }
-  return column_count;
-}
-
 /// Drops the objects that use a column of a partition which `commands` drop with CASCADE.
 void drop_column_dependents(Oid view_id, List* commands) {
   foreach_node(AlterTableCmd, command, commands) {
@@ -56,23 +46,19 @@ void drop_column_dependents(Oid view_id, List* commands) {
   }
 }
 
-/// Rejects dependent objects and privileges of the columns from the first that `commands` change. A
-/// gateway of 0.5.0 creates all those columns again in its replay, and would lose both.
-void check_column_dependents(Oid view_id, List* commands) {
-  const List* columns = list_columns(view_id);
-  const int unchanged_count = count_unchanged_columns(view_id, list_length(columns), commands);
-  foreach_ptr(FormData_pg_attribute, column, list_copy_tail(columns, unchanged_count)) {
-    if (column->attisdropped) continue;
-    if (!heap_attisnull(copy_attribute(view_id, column->attnum), Anum_pg_attribute_attacl,
-                        nullptr)) {
-      ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
-              errmsg("column \"%s\" of partition \"%s\" would lose its privileges",
-                     NameStr(column->attname), get_rel_name(view_id)),
-              errhint("Revoke them before this statement, and grant them again after it."));
+/// convert_column would remove the privileges of a column.
+void check_column_privileges(Oid view_id, List* commands) {
+  foreach_node(AlterTableCmd, command, commands) {
+    if (command->subtype != AT_AlterColumnType) continue;
+    const int number = get_attnum(view_id, command->name);
+    if (number <= 0 ||
+        heap_attisnull(copy_attribute(view_id, number), Anum_pg_attribute_attacl, nullptr)) {
+      continue;
     }
-    const ObjectAddress address = {RelationRelationId, view_id, column->attnum};
-    performDeletion(&address, DROP_RESTRICT, PERFORM_DELETION_SKIP_ORIGINAL);
-    CommandCounterIncrement();
+    ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
+            errmsg("column \"%s\" of partition \"%s\" would lose its privileges", command->name,
+                   get_rel_name(view_id)),
+            errhint("Revoke them before this statement, and grant them again after it."));
   }
 }
 
@@ -197,7 +183,7 @@ void detach_partition_query(Oid view_id) {
 
 void update_partition_columns(Oid view_id, Oid table_id, List* commands, const char* from_clause) {
   drop_column_dependents(view_id, commands);
-  if (!is_catalog_worker()) check_column_dependents(view_id, commands);
+  if (!is_catalog_worker()) check_column_privileges(view_id, commands);
   change_columns(view_id, table_id, commands);
   add_missing_columns(view_id, table_id);
   store_partition_query(view_id, from_clause);
