@@ -76,7 +76,9 @@ CLI::App& add_command(CLI::App& app, const std::string& name, Action action) {
   add_connection_options(command, *connection);
   set_command_action(command, [&command, connection, action = std::move(action)] {
     const CLI::Option* flag = command.get_option_no_throw(kIgnoreRulesFlag);
-    return run_action(*connection, flag != nullptr && flag->as<bool>(), action);
+    // A backup also scans the materialized views that are not populated.
+    const bool is_backup = command.get_name() == "backup";
+    return run_action(*connection, is_backup || (flag != nullptr && flag->as<bool>()), action);
   });
   return command;
 }

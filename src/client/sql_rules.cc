@@ -7,6 +7,9 @@
 namespace nyala {
 namespace {
 
+/// Release 0.6.0 reads it as any materialized view.
+constexpr uint64_t kUnpopulatedViewTag = 2;
+
 Result<void> reject_affected_write(const SqlRules& rules, const Schema& schema,
                                    const WriteSpec& spec) {
   if (rules.is_materialized_view) {
@@ -82,7 +85,7 @@ void write_sql_rules(ByteWriter& writer, const SqlRules& rules) {
       writer.write_string(value.stored_text);
     }
   }
-  writer.write_varint(rules.is_materialized_view);
+  writer.write_varint(rules.is_unpopulated_view ? kUnpopulatedViewTag : rules.is_materialized_view);
 }
 
 SqlRules read_sql_rules(ByteReader& reader) {
@@ -99,7 +102,9 @@ SqlRules read_sql_rules(ByteReader& reader) {
                                  std::string(reader.read_string())};
     });
   }
-  rules.is_materialized_view = reader.read_varint() != 0;
+  const uint64_t view_tag = reader.read_varint();
+  rules.is_materialized_view = view_tag != 0;
+  rules.is_unpopulated_view = view_tag == kUnpopulatedViewTag;
   return rules;
 }
 

@@ -38,6 +38,8 @@ struct SqlRules {
   std::vector<ColumnType> column_types;
   /// Only REFRESH writes the table.
   bool is_materialized_view = false;
+  /// Scans fail, as queries do.
+  bool is_unpopulated_view = false;
 };
 
 /// Returns kUnsupported if a gateway would evaluate one of `rules` for a write with one of `specs`.

@@ -120,7 +120,8 @@ std::vector<TabletRoute> read_tablets(ByteReader& reader) {
 }
 
 SqlRules convert_sql_rules(const pb::SqlRules& message) {
-  SqlRules rules{.is_materialized_view = message.is_materialized_view()};
+  SqlRules rules{.is_materialized_view = message.is_materialized_view(),
+                 .is_unpopulated_view = message.is_unpopulated_view()};
   for (const pb::SqlRules::Check& check : message.checks()) {
     if (check.column_type().empty()) rules.checks.emplace_back(check.name());
     for (const uint32_t id : check.column_ids()) {

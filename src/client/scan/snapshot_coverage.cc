@@ -60,6 +60,18 @@ Result<void> check_snapshot_coverage(const Context& context, const Table& reques
   return {};
 }
 
+Result<void> check_populated_state(const Context& context, const TableRoutes& routes) {
+  // A gateway has the state in its own catalog.
+  if (!routes.table->sql_rules.is_unpopulated_view || context.options.ignores_sql_rules ||
+      context.options.get_gateway_generation) {
+    return {};
+  }
+  return make_error(
+      ErrorCode::kInvalidArgument,
+      "materialized view \"{}\" has not been populated: run REFRESH MATERIALIZED VIEW",
+      routes.table->name);
+}
+
 Result<void> check_change_interval(const Context& context, const Table& requested_table,
                                    const TableRoutes& routes, Timestamp since, Timestamp until) {
   if (since > until) {

@@ -21,6 +21,10 @@ Result<void> check_snapshot_coverage(const Context& context, const Table& reques
                                      const TableRoutes& routes, const Snapshot& snapshot,
                                      std::span<RemoteTablet* const> tablets);
 
+/// Returns kInvalidArgument for an unpopulated materialized view. Call it once tablets of `routes`
+/// have answered, which shows that no refresh has replaced them.
+Result<void> check_populated_state(const Context& context, const TableRoutes& routes);
+
 /// Checks that the tablets of `routes` have all changes from `since` to `until`.
 /// Errors: kInvalidArgument and kSnapshotTooOld.
 Result<void> check_change_interval(const Context& context, const Table& requested_table,

@@ -472,9 +472,15 @@ void TableScanner::fail_scan(Error error) {
 
 std::optional<TableScanner::BatchResult> TableScanner::poll_batch() {
   if (error_) return std::unexpected(*error_);
-  if (stream_) return poll_stream();
-  if (!has_finished_reading()) return std::nullopt;
-  return BatchResult(std::exchange(merged_result_, std::nullopt));
+  if (!stream_ && !has_finished_reading()) return std::nullopt;
+  std::optional<BatchResult> batch =
+      stream_ ? poll_stream() : BatchResult(std::exchange(merged_result_, std::nullopt));
+  if (!batch || !*batch || tablets_.empty()) return batch;
+  const Result<void> checked = check_populated_state(context_, *bound_plan_->get_routes());
+  if (checked) return batch;
+  stop_reading();
+  error_ = checked.error();
+  return std::unexpected(*error_);
 }
 
 std::optional<TableScanner::BatchResult> TableScanner::poll_stream() {

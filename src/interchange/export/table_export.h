@@ -27,8 +27,8 @@ struct ExportOptions {
   std::vector<ColumnId> columns;
 };
 
-/// Returns kInvalidArgument if `table` is a materialized view that is not populated. The masters
-/// know that from cluster version 6 on.
+/// Returns kInvalidArgument if `table` is a materialized view that is not populated. From
+/// cluster version 7 on, the scan itself does so.
 Result<void> check_view_is_populated(BlockingClient& client, const Table& table);
 
 /// Returns the row count once the file is durable under its name. After an error, an earlier file

@@ -222,6 +222,7 @@ bool is_rejection(const Error& error) {
   const auto report_progress = [&] { follower.report_progress(); };
   bool are_sql_rules_reconciled = false;
   bool are_sql_objects_reconciled = false;
+  bool records_unpopulated_views = false;
   for (bool has_logged_failure = false;;) {
     const bool is_ready = is_gateway_ready();
     const uint64_t acknowledged_position = get_shared_state().applied_position;
@@ -235,6 +236,8 @@ bool is_rejection(const Error& error) {
     if (progress && progress->has_restored_entries) are_sql_rules_reconciled = false;
     if (progress && (progress->has_restored_entries || progress->has_native_drop_or_rename))
       are_sql_objects_reconciled = false;
+    if (can_record_unpopulated_views() && !std::exchange(records_unpopulated_views, true))
+      are_sql_rules_reconciled = false;
     if (progress && is_ready) refresher.refresh_changed_tables(progress->changed_tables);
     if (progress && progress->is_current) {
       if (detector.is_check_due() &&

@@ -1,3 +1,5 @@
+#include "protocol/catalog_change.pb.h"
+
 #include "gateway/ddl/statement/materialized_views.h"
 
 #include <utility>
@@ -7,6 +9,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
+#include "gateway/ddl/statement/sql_rules.h"
 #include "gateway/ddl/statement/statement_policy.h"
 #include "gateway/ddl/statement/statement_text.h"
 #include "gateway/ddl/table/saved_rows.h"
@@ -74,8 +77,13 @@ void check_saved_keys(Relation view, const SavedRows& rows) {
 
 /// Writes the catalog only for a change, so that a repeated REFRESH adds no statement to the log.
 void set_populated_state(Relation view, bool is_populated) {
-  if (RelationIsPopulated(view) != is_populated)
-    pg_call([&] { SetMatViewPopulatedState(view, is_populated); });
+  if (RelationIsPopulated(view) == is_populated) return;
+  pg_call([&] { SetMatViewPopulatedState(view, is_populated); });
+  const Oid view_id = RelationGetRelid(view);
+  if (is_catalog_worker() || !can_record_unpopulated_views()) return;
+  pb::TableChange change;
+  *change.mutable_set_sql_rules() = read_relation_rules(view);
+  record_table_change(view_id, get_table_name(view_id), std::move(change));
 }
 
 void check_concurrent_refresh(Relation view, const RefreshMatViewStmt* statement) {

@@ -6,6 +6,7 @@
 #include <map>
 
 #include "common/data/hidden_key.h"
+#include "common/version_gate.h"
 #include "gateway/backend_client.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/ddl/ddl_transaction.h"
@@ -13,6 +14,7 @@
 #include "gateway/ddl/statement/default_sequences.h"
 #include "gateway/ddl/statement/sql_objects.h"
 #include "gateway/ddl/statement/type_rules.h"
+#include "gateway/ddl/statement/view_features.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
@@ -122,6 +124,7 @@ void add_names(Relation relation, pb::SqlRules& rules) {
 pb::SqlRules read_rule_expressions(Relation relation) {
   pb::SqlRules rules;
   rules.set_is_materialized_view(relation->rd_rel->relkind == RELKIND_MATVIEW);
+  rules.set_is_unpopulated_view(!RelationIsPopulated(relation) && can_record_unpopulated_views());
   if (relation->rd_rel->relrowsecurity) rules.mutable_details()->set_has_row_security(true);
   if (relation->rd_rel->relforcerowsecurity) rules.mutable_details()->set_forces_row_security(true);
   // An invalidation can replace the relation's descriptor while an expression is formatted.
@@ -209,6 +212,11 @@ Node* fold_default(Node* expression, const ColumnSchema& column) {
 }
 
 }  // namespace
+
+bool can_record_unpopulated_views() {
+  const MasterClient& masters = get_backend_client().get_async_client().get_master_client();
+  return masters.get_version_gate().is_feature_enabled(kUnpopulatedViewFeature);
+}
 
 void run_with_rule_settings(const std::function<void()>& function) {
   run_with_local_settings([&] {

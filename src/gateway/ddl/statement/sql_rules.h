@@ -18,6 +18,9 @@ class SqlRules;
 /// Returns the default of `column` if it is a constant, and otherwise nothing.
 std::optional<Value> find_constant_default(Relation relation, const ColumnSchema& column);
 
+/// True once this process knows that the rules may have is_unpopulated_view.
+bool can_record_unpopulated_views();
+
 /// Returns a text that changes whenever the relation's rules do. Evaluates no expression.
 std::string describe_sql_rules(Relation relation);
 /// Returns the relation's rules, with one default for every column.
