@@ -10,15 +10,19 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Percentiles, rankings, unions, JSON and large joins](design/analyst-pushdown.md)
 - [Blind updates without marks](design/announced-keys.md)
 - [Atomic commits](design/atomic-commits.md)
+- [Loads and large statements as attached files](design/attached-files.md)
 - [Backpressure for backlogs and followers](design/backpressure.md)
 - [Balancing by bytes, free space and write rate](design/balancing-by-size.md)
 - [No round trip per row](design/batched-lookups.md)
+- [A benchmark that shows the slowest machine](design/benchmark-of-slow-machines.md)
 - [Broken links and slow name lookups](design/broken-links.md)
+- [The bulk writer](design/bulk-writer.md)
 - [Catalog checkpoints](design/catalog-checkpoints.md)
 - [One pass over all tablets](design/catalog-reconciliation.md)
 - [Named consumers of changes](design/change-consumers.md)
 - [Scans of the changes between two timestamps](design/change-scans.md)
 - [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
+- [Views in the client instead of the servers](design/client-views.md)
 - [Cluster time](design/cluster-time.md)
 - [A cluster version and rolling upgrades](design/cluster-version.md)
 - [Clustered copies](design/clustered-copies.md)
@@ -43,19 +47,24 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The gateway's process and catalog](design/gateway-process.md)
 - [The gateway's CPU time per query](design/gateway-query-costs.md)
 - [The gateway's cost per read](design/gateway-read-costs.md)
+- [A global index](design/global-index.md)
 - [A rejected prepare holds its work](design/held-rejections.md)
 - [The catalog of a historical read](design/historical-reads.md)
 - [The history checker for real processes](design/history-checker.md)
 - [History: leases, and merges that retire their inputs](design/history-retention.md)
+- [Hot counters](design/hot-counters.md)
 - [A data disk that hangs](design/hung-disks.md)
 - [What an idle transaction or cursor may cost](design/idle-snapshots.md)
 - [Import and restore](design/import-and-restore.md)
 - [Duplicate keys in an import](design/import-duplicate-keys.md)
+- [The records of imports without a key](design/import-records.md)
+- [Row numbers in secondary indexes](design/indexed-rows.md)
 - [Following a PostgreSQL publication](design/ingest-postgres.md)
 - [Ingesting a stream exactly once](design/ingest.md)
 - [The I/O layer](design/io-layer.md)
 - [Isolation, memory and early ends of distributed queries](design/isolation-and-limits-of-queries.md)
 - [Cheaper lookups of scattered writes](design/key-location-cache.md)
+- [Large partial results](design/large-partial-results.md)
 - [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
 - [A query by key marks its rows before its snapshot](design/marks-before-snapshots.md)
 - [Enforcing the memory limit](design/memory-limit.md)
@@ -63,7 +72,9 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A minimum commit time in each prepare](design/minimum-commit-time.md)
 - [Caching the blocks in which a moving bound lies](design/moving-bounds.md)
 - [One commit for a driver's batch](design/one-commit-per-batch.md)
+- [Committing in one durable round](design/one-round-commit.md)
 - [The cost of a one-row log entry](design/one-row-entries.md)
+- [Opening a cluster version](design/opening-a-cluster-version.md)
 - [Which outages one ordinary fault causes](design/outage-triage.md)
 - [Page faults set the tail latency](design/page-faults.md)
 - [Pageable metadata](design/pageable-metadata.md)
@@ -83,7 +94,9 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Raft without per-group heartbeats](design/raft-without-heartbeats.md)
 - [Scans that share a saturated disk](design/read-limiter.md)
 - [Queries under CPU overload](design/read-overload.md)
+- [Late copies and repeated deletions from Kafka](design/repeated-deletions.md)
 - [A resource error is not corruption](design/resource-errors.md)
+- [Responses in parts](design/response-parts.md)
 - [Resuming a copy after a restart](design/resumable-copies.md)
 - [Retry records](design/retry-records.md)
 - [Expressions over the stored row](design/row-programs.md)
@@ -95,6 +108,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Scans wait for memory, not for arithmetic](design/scan-memory-access.md)
 - [Threads per scan](design/scan-parallelism.md)
 - [Secondary indexes](design/secondary-indexes.md)
+- [The security fixes of PostgreSQL 18.7 on a gateway with 18.6](design/security-fixes-of-postgresql.md)
 - [Sequences](design/sequences.md)
 - [One condition per server, for leaders and clients](design/server-conditions.md)
 - [Server identity and old disks](design/server-identity.md)
@@ -116,6 +130,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Type changes, NOT NULL, validated checks and backfills](design/table-migrations.md)
 - [Tables without a primary key, table rewrites and dumps](design/tables-without-primary-key.md)
 - [Splitting tablets online](design/tablet-splits.md)
+- [Taking over from a stalled leader](design/takeovers.md)
 - [Time buckets and the choice of a distributed query](design/time-bucket-estimates.md)
 - [Timestamps from the majority of one tablet](design/timestamp-tablet.md)
 - [Testing the timestamp protocol](design/timestamp-tests.md)
@@ -123,10 +138,12 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [DDL in transactions](design/transactional-ddl.md)
 - [Aggregation in two levels](design/two-level-aggregation.md)
 - [Numerics, intervals, enums, domains and arrays](design/types-stored-as-text.md)
+- [The uncached scan rate](design/uncached-scan-rate.md)
 - [Version columns and tombstones](design/version-columns.md)
 - [Row values that look like WAL headers](design/wal-framing.md)
 - [The shared WAL](design/wal-group-commit.md)
 - [Division, variance, text functions, HAVING and duplicate join keys](design/wider-pushdown.md)
+- [Work permits](design/work-permits.md)
 - [Write amplification of scattered updates](design/write-amplification.md)
 
 ## Results
@@ -138,6 +155,8 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [What the fixes of 0.6.0 cost](results/cost-of-0.6.0.md)
 - [What the fixes after 0.3.0 cost](results/cost-of-the-fixes.md)
 - [What the timestamp tablet costs](results/cost-of-the-timestamps.md)
+- [Where the time goes at full size (0.6.0, 95cee1be)](results/full-size-of-0.6.0.md)
+- [The main job at full size, with takeovers and client views](results/full-size-with-views.md)
 - [Generated comparisons for the kinds of bug that 0.5.0 had](results/generated-comparisons.md)
 - [Histories with splits, indexes and several disks](results/histories-with-splits-and-indexes.md)
 - [Histories with views, consumers and version columns](results/histories-with-views-and-changes.md)
@@ -167,27 +186,21 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [A dump can have a range without its partition (open)](bugs/open/dump-has-later-range.md)
-- [Kafka positions from a dump are accepted for an earlier table (narrowed)](bugs/open/dumped-positions-accept-earlier-table.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
-- [A delayed query applies a policy with the former result of an IMMUTABLE function (open)](bugs/open/folded-function-keeps-policy.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
-- [A non-atomic import that is repeated on another machine duplicates rows](bugs/open/import-repeated-elsewhere-duplicates-rows.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
-- [A late copy of a write restores the row that a Kafka tombstone has deleted](bugs/open/late-copy-restores-deleted-row.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [Limits of table locks between gateways (open)](bugs/open/limits-of-table-locks.md)
 - [Files that a split has linked count several times](bugs/open/linked-files-count-twice.md)
-- [A local commit applies as a waiting change of the publication has filtered it](bugs/open/local-commit-behind-publication-change.md)
 - [Long scans and reads at a chosen timestamp bypass admission (open)](bugs/open/long-scans-bypass-admission.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A table serves without a missed range on unknown servers](bugs/open/missed-range-on-unknown-servers.md)
 - [Missed tablets that lose their majority cannot be recovered](bugs/open/missed-tablets-without-majority.md)
 - [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
-- [A native scan of an unpopulated materialized view returns no rows (open)](bugs/open/native-scan-of-unpopulated-view.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
 - [A write through a dropped view stays in the former column after a partial backfill (open)](bugs/open/partial-backfill-hides-write.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
@@ -197,7 +210,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [A table without a key that is restored alone declares its range column NOT NULL (open)](bugs/open/restored-range-column-is-not-null.md)
 - [A handle fails after another table has passed through the same temporary name (open)](bugs/open/shared-temporary-name-rejects-handle.md)
-- [Rows outside a row filter remain after their schema was published for a while](bugs/open/suspended-row-filter-leaves-rows.md)
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
 - [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)

@@ -15,7 +15,7 @@ The targets need about 0.6 and 0.25. No function had over 9%, because every step
 A repeated aggregate therefore needs about 5 µs, plus 1 ns per value of its result. Nothing in that depends on the number of tablets, blocks or rows.
 
 **Decision.** A server keeps one live aggregation per plan and set of tablets, and each scan moves it to its own snapshot and bounds.
-[scan-cache.md](../../docs/internals/scan-cache.md#views) has the rules. Corrections and margins of entries are deleted. Entries of unchanged blocks remain for the scans that no view serves.
+[views.md](../../docs/internals/views.md) has the design that has since replaced this one. Corrections and margins of entries are deleted. Entries of unchanged blocks remain for the scans that no view serves.
 
 | Question | Chosen | Rejected on paper |
 |---|---|---|

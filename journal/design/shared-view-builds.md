@@ -12,7 +12,7 @@ The load may now scan twice the view's rows, up to 128 million. The margin grows
 
 ## One build for all scans
 
-Scans that missed read the same blocks as the build, and competed with it for threads. [scan-cache.md](../../docs/internals/scan-cache.md#views) has the new rules.
+Scans that missed read the same blocks as the build, and competed with it for threads. [views.md](../../docs/internals/views.md) has the design that has since replaced this one.
 
 | Question | Chosen | Rejected on paper |
 |---|---|---|
