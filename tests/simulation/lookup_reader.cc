@@ -35,7 +35,15 @@ void LookupReader::start_lookup() {
   RecordedScan::Request request = make_full_scan(process_);
   request.record.counters = draw_recent_counters(process_.get_random(), workload.history);
   if (request.record.counters.empty() || workload.is_stopped) return;
-  if (process_.get_random().draw_bool(0.5)) request.record.aggregate.emplace();
+  Random& random = process_.get_random();
+  // Lookups of one value each are combined into one plan.
+  if (std::vector<Value>& counters = request.record.counters; random.draw_bool(0.7))
+    counters = {counters[random.draw_below(counters.size())]};
+  if (random.draw_bool(0.3)) {
+    request.record.aggregate.emplace();
+  } else if (random.draw_bool(0.3)) {
+    request.limit = 1;
+  }
   Lookup& lookup = lookups_.emplace_back();
   lookup.scan.emplace(
       process_, std::move(request),

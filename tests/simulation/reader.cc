@@ -62,7 +62,9 @@ ScanPlan RecordedScan::make_plan() const {
     conditions.push_back(
         make_comparison(ExpressionKind::kGreaterOrEqual, counter, *record.min_counter));
   }
-  if (!record.counters.empty()) {
+  if (record.counters.size() == 1) {
+    conditions.push_back(make_comparison(ExpressionKind::kEqual, counter, record.counters[0]));
+  } else if (!record.counters.empty()) {
     conditions.push_back(make_predicate(ExpressionKind::kIn, {counter}));
     conditions.back().values = record.counters;
   }

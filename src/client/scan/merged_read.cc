@@ -21,6 +21,7 @@ MergedRead::MergedRead(Context& context, std::vector<RemoteTablet*> tablets,
     : context_(context),
       tablets_(std::move(tablets)),
       settings_(settings),
+      plan_(plan),
       merger_(context, plan) {}
 
 MergedRead::~MergedRead() {
@@ -38,6 +39,11 @@ void MergedRead::start_calls(Callback<void> on_done) {
 
 Timestamp MergedRead::get_timestamp() const {
   return calls_ ? calls_->get_timestamp() : settings_.timestamp;
+}
+
+void MergedRead::finish_merge(Callback<MergedRows> on_result) {
+  if (final_rows_) return on_result(MergedRows{.rows = *std::move(final_rows_)});
+  merger_.finish_merge(std::move(on_result));
 }
 
 void MergedRead::add_batched_result(const SharedBytes& partial_result) {

@@ -13,7 +13,7 @@ namespace nyala::client_internal {
 /// True if the plan probably takes a server so little time that sharing a request pays.
 bool is_batchable_plan(const Context& context, const BoundPlan& plan);
 
-class MergedRead final : private BatchMember {
+class MergedRead final : private BatchedScan {
  public:
   /// `plan` must outlive the read.
   MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
@@ -26,9 +26,11 @@ class MergedRead final : private BatchMember {
   /// These require that the read has succeeded. See PartialResultMerger for the last.
   Timestamp get_timestamp() const;
   const ScanTiming& get_timing() const { return timing_; }
-  void finish_merge(Callback<MergedRows> on_result) { merger_.finish_merge(std::move(on_result)); }
+  void finish_merge(Callback<MergedRows> on_result);
 
  private:
+  const ScanPlan& get_plan() const override { return plan_; }
+  void set_final_rows(ColumnBatch rows) override { final_rows_ = std::move(rows); }
   void add_batched_result(const SharedBytes& partial_result) override;
   void finish_batch(const Result<void>& result, std::vector<RemoteTablet*> omitted_tablets,
                     const ScanTiming& timing, const ScanMetadata& metadata) override;
@@ -37,7 +39,9 @@ class MergedRead final : private BatchMember {
   Context& context_;
   std::vector<RemoteTablet*> tablets_;
   const ReadSettings settings_;
+  const ScanPlan& plan_;
   PartialResultMerger merger_;
+  std::optional<ColumnBatch> final_rows_;
   /// The result of merging the batched results so far.
   Result<void> batch_merge_;
   ScanTiming timing_;

@@ -1,13 +1,16 @@
 #include "client/scan/scan_batch.h"
 
+#include <map>
 #include <ranges>
 
 #include "client/context.h"
+#include "client/scan/combined_lookup.h"
+#include "exec/plan/plan_codec.h"
 #include "protocol/scan_batch_protocol.h"
 
 namespace nyala::client_internal {
 
-std::shared_ptr<ScanBatch> ScanBatch::join_batch(Context& context, BatchMember& member,
+std::shared_ptr<ScanBatch> ScanBatch::join_batch(Context& context, BatchedScan& member,
                                                  const ReadSettings& settings,
                                                  const std::vector<RemoteTablet*>& tablets) {
   std::vector<std::shared_ptr<ScanBatch>>& open_batches = context.open_scan_batches;
@@ -32,6 +35,8 @@ ScanBatch::ScanBatch(Context& context, const ReadSettings& settings,
   settings_.metadata = &metadata_;
 }
 
+ScanBatch::~ScanBatch() = default;
+
 bool ScanBatch::can_join(const ReadSettings& settings,
                          const std::vector<RemoteTablet*>& tablets) const {
   const auto get_key = [](const ReadSettings& read) {
@@ -46,6 +51,28 @@ bool ScanBatch::can_join(const ReadSettings& settings,
 void ScanBatch::remove_member(const BatchMember& member) {
   const auto entry = std::ranges::find(entries_, &member, &Entry::member);
   if (entry != entries_.end()) entry->member = nullptr;
+  for (const auto& lookup : combined_lookups_) lookup->remove_member(member);
+}
+
+void ScanBatch::combine_lookups() {
+  const Schema& schema = settings_.plan->get_routes()->table->schema;
+  std::map<std::string, std::vector<BatchedScan*>> scans_by_key;
+  for (const Entry& entry : entries_) {
+    // Until now, only join_batch has added entries.
+    auto* const scan = static_cast<BatchedScan*>(entry.member);
+    if (auto key = CombinedLookup::make_key(scan->get_plan(), schema))
+      scans_by_key[*std::move(key)].push_back(scan);
+  }
+  for (const std::vector<BatchedScan*>& scans : scans_by_key | std::views::values) {
+    for (const auto group : scans | std::views::chunk(CombinedLookup::kMaxMemberCount)) {
+      if (group.size() == 1) continue;
+      std::erase_if(entries_,
+                    [&](const Entry& entry) { return std::ranges::contains(group, entry.member); });
+      CombinedLookup& lookup = *combined_lookups_.emplace_back(
+          std::make_unique<CombinedLookup>(std::vector(std::from_range, group), schema, tablets_));
+      entries_.push_back({&lookup, SharedBytes(encode_scan_plan(lookup.get_plan()))});
+    }
+  }
 }
 
 void ScanBatch::send_requests() {
@@ -55,6 +82,7 @@ void ScanBatch::send_requests() {
     for (Entry& entry : entries_) entry.omitted_tablets = tablets_;
     return finish_members({});
   }
+  combine_lookups();
   const SharedBytes plans(encode_message(
       BatchedPlans{{std::from_range, entries_ | std::views::transform(&Entry::plan)}}));
   calls_.emplace(context_, tablets_, settings_, std::bind_front(&ScanBatch::add_results, this),

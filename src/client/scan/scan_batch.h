@@ -23,17 +23,31 @@ class BatchMember {
   ~BatchMember() = default;
 };
 
+/// A member that has joined a batch itself, and that a CombinedLookup can stand for.
+class BatchedScan : public BatchMember {
+ public:
+  virtual const ScanPlan& get_plan() const = 0;
+  /// Replaces all calls of add_batched_result. It must not destroy any member.
+  virtual void set_final_rows(ColumnBatch rows) = 0;
+
+ protected:
+  ~BatchedScan() = default;
+};
+
+class CombinedLookup;
+
 /// The scans of the same tablets at the same snapshot that began in one iteration of the loop. It
 /// sends its requests at the end of that iteration. Its members own it, so it is cancelled with the
 /// last of them.
 class ScanBatch : public std::enable_shared_from_this<ScanBatch> {
  public:
   /// Returns the batch that `member` has joined. Requires SnapshotMode::kAtTimestamp.
-  static std::shared_ptr<ScanBatch> join_batch(Context& context, BatchMember& member,
+  static std::shared_ptr<ScanBatch> join_batch(Context& context, BatchedScan& member,
                                                const ReadSettings& settings,
                                                const std::vector<RemoteTablet*>& tablets);
 
   ScanBatch(Context& context, const ReadSettings& settings, std::vector<RemoteTablet*> tablets);
+  ~ScanBatch();
 
   /// A member that is destroyed before finish_batch must call this.
   void remove_member(const BatchMember& member);
@@ -47,6 +61,8 @@ class ScanBatch : public std::enable_shared_from_this<ScanBatch> {
   };
 
   bool can_join(const ReadSettings& settings, const std::vector<RemoteTablet*>& tablets) const;
+  /// Replaces the entries of lookups that differ only in a constant.
+  void combine_lookups();
   void send_requests();
   Result<void> add_results(const SharedBytes& encoded);
   void finish_members(const Result<void>& result);
@@ -55,6 +71,7 @@ class ScanBatch : public std::enable_shared_from_this<ScanBatch> {
   ReadSettings settings_;
   const std::vector<RemoteTablet*> tablets_;
   std::vector<Entry> entries_;
+  std::vector<std::unique_ptr<CombinedLookup>> combined_lookups_;
   ScanMetadata metadata_;
   std::optional<PartialResultRead> calls_;
 };

@@ -1,4 +1,6 @@
 // Concurrent index lookups share a fetch and one request per server.
+#include <ranges>
+
 #include "exec/expression_builder.h"
 #include "scenario/client/client_fixture.h"
 
@@ -67,6 +69,60 @@ TEST_F(ScanBatchTest, concurrent_lookups_take_the_calls_of_one) {
   increment_rows(0, kRowCount);
   EXPECT_EQ(count_calls([&] { start_rare_lookups({.snapshot = snapshot}), check_rare_lookups(); }),
             cluster_options_.tserver_count);
+}
+
+TEST_F(ScanBatchTest, aggregations_of_several_values_share_requests) {
+  load_table();
+  const Snapshot snapshot = get_latest_snapshot();
+  const uint64_t call_count = count_calls([&] {
+    for (int64_t key = 0; key < kRareCount; ++key) {
+      ScanPlan plan = make_lookup(key + 2);
+      plan.projections.pop_back();
+      plan.aggregates = {{}};
+      plan.is_aggregation = true;
+      start_scan(key, plan, {.snapshot = snapshot, .allows_views = false});
+    }
+    for (int64_t key = 0; key < kRareCount; ++key)
+      EXPECT_EQ(wait_for_rows(key), make_counts(key, key + 1, 1));
+  });
+  EXPECT_EQ(call_count, cluster_options_.tserver_count);
+}
+
+TEST_F(ScanBatchTest, combined_lookups_return_their_own_rows_up_to_their_limit) {
+  load_table();
+  // The count 1 is frequent, and so can fill the limit of the combined plan. No row has 100.
+  for (const std::vector<int64_t>& counts :
+       {std::vector<int64_t>{2, 3, 3, 100}, {1, 2, 3, 100}, {2, 1, 1}}) {
+    for (const uint64_t limit : {0, 1, 2, 500}) {
+      results_.clear();
+      for (const auto [index, count] : std::views::enumerate(counts)) {
+        ScanPlan plan = make_lookup(count);
+        plan.limit = limit;
+        start_scan(index, plan);
+      }
+      for (const auto [index, count] : std::views::enumerate(counts)) {
+        const Counts rows = wait_for_rows(index);
+        const uint64_t match_count = count == 1 ? kRowCount - kRareCount : count != 100;
+        ASSERT_EQ(rows.size(), std::min(match_count, limit)) << count;
+        for (const auto& [key, actual_count] : rows) ASSERT_EQ(actual_count, count) << key;
+        for (const ColumnBatch& batch : results_[index]->batches)
+          ASSERT_EQ(batch.columns.size(), 2);
+      }
+    }
+  }
+}
+
+TEST_F(ScanBatchTest, lookups_with_other_conditions_are_not_combined) {
+  load_table();
+  for (int64_t key = 0; key < kRareCount; ++key) {
+    ScanPlan plan = make_lookup(key + 2);
+    plan.filter = make_predicate(ExpressionKind::kAnd,
+                                 {*plan.filter, make_comparison(ExpressionKind::kNotEqual,
+                                                                plan.projections[0], key / 2 * 2)});
+    start_scan(key, plan);
+  }
+  for (int64_t key = 0; key < kRareCount; ++key)
+    EXPECT_EQ(wait_for_rows(key), make_counts(key, key + key % 2, key + 2));
 }
 
 TEST_F(ScanBatchTest, lookups_are_sent_alone_at_version_6) {

@@ -92,3 +92,35 @@ def test_a_statement_times_out_while_the_shared_client_is_paused(counter_cluster
             os.kill(process_id, signal.SIGCONT)
         session.execute("RESET statement_timeout")
         assert session.execute("SELECT count(*) FROM counters").fetchone() == (20,)
+
+
+def test_concurrent_index_lookups_return_their_own_rows(create_cluster):
+    cluster = create_cluster(masters=1, tservers=3)
+    with cluster.open_connection() as session:
+        session.execute(
+            "CREATE TABLE parcels (id int PRIMARY KEY, code text, padded char(8), owner smallint) "
+            "WITH (tablets = 6)"
+        )
+        for column in ("code", "padded", "owner"):
+            session.execute(f"CREATE INDEX ON parcels ({column})")
+        session.execute(
+            "INSERT INTO parcels SELECT i, 'c' || i / 2 || repeat(' ', i % 2), 'p' || i, i / 400 "
+            "FROM generate_series(0, 999) i"
+        )
+
+    def run_lookups(session_index):
+        with cluster.open_connection() as session:
+
+            def find_ids(condition, value):
+                rows = session.execute(f"SELECT id FROM parcels WHERE {condition}", [value])
+                return sorted(row[0] for row in rows)
+
+            for key in range(session_index, 1100, 3 * SESSION_COUNT + 1):
+                expected = [key] if key < 1000 else []
+                assert find_ids("code = %s", f"c{key // 2}{' ' * (key % 2)}") == expected
+                assert find_ids("padded = %s::char(8)", f"p{key} ") == expected
+                owner = key % 4
+                assert find_ids("owner = %s", owner) == list(range(1000)[owner * 400 :][:400])
+
+    with ThreadPoolExecutor(SESSION_COUNT) as pool:
+        list(pool.map(run_lookups, range(SESSION_COUNT)))

@@ -1,0 +1,46 @@
+// Reads the rows of lookups that differ only in one constant with a single plan.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/scan/scan_batch.h"
+#include "exec/scan_merger.h"
+
+namespace nyala::client_internal {
+
+/// A further value costs a server a tenth of a further plan.
+class CombinedLookup final : public BatchMember {
+ public:
+  static constexpr size_t kMaxMemberCount = 32;
+
+  /// Returns nothing unless the valid `plan` returns unsorted rows up to a limit, and requires that
+  /// an indexed column equals a constant. Plans that differ only in that have equal keys.
+  static std::optional<std::string> make_key(const ScanPlan& plan, const Schema& schema);
+
+  /// `members` have equal keys, and read `tablets`, which must outlive the object.
+  CombinedLookup(std::vector<BatchedScan*> members, const Schema& schema,
+                 const std::vector<RemoteTablet*>& tablets);
+
+  void remove_member(const BatchMember& member);
+
+  const ScanPlan& get_plan() const { return plan_; }
+  void add_batched_result(const SharedBytes& partial_result) override;
+  /// A member whose rows may be incomplete must read all tablets again.
+  void finish_batch(const Result<void>& result, std::vector<RemoteTablet*> omitted_tablets,
+                    const ScanTiming& timing, const ScanMetadata& metadata) override;
+
+ private:
+  /// Null once it has been removed.
+  std::vector<BatchedScan*> members_;
+  /// Parallel to members_.
+  std::vector<Value> values_;
+  const std::vector<RemoteTablet*>& tablets_;
+  /// Has an IN list instead of the equality, and its column as a further projection.
+  const ScanPlan plan_;
+  ScanMerger merger_;
+  bool has_failed_ = false;
+};
+
+}  // namespace nyala::client_internal
