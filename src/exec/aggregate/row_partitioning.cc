@@ -25,7 +25,7 @@ bool has_few_combinations(std::span<Operand> keys, const RowSet& rows, size_t ma
 }
 
 /// Appends the parts of `parent`. That may be an element of `partitions`, which must not
-/// reallocate. `key` has width 1, unless `bounds` are one value.
+/// reallocate. `key` has width 1, unless it is constant or `bounds` are one value.
 void split_partition(const Operand& key, Bounds bounds, const RowPartition& parent,
                      std::vector<RowPartition>& partitions) {
   const size_t first_index = partitions.size();
@@ -36,7 +36,7 @@ void split_partition(const Operand& key, Bounds bounds, const RowPartition& pare
     partitions.emplace_back(subtract_rows(parent.rows, valid.rows),
                             parent.row_count - valid.row_count);
   }
-  if (bounds.get_span() == 0) {
+  if (key.is_constant() || bounds.get_span() == 0) {
     partitions.push_back(valid);
   } else {
     const size_t value_count = bounds.get_span() + 1;

@@ -15,6 +15,9 @@ static_assert(kString + 1 == BlockDirectory::kRowDepthCount);
 /// A batch takes no further block from this size on, so it stays below that of two blocks.
 constexpr size_t kMaxBatchBytes = 256 << 10;
 
+/// The strings of a larger block could take long to copy under the mutex.
+constexpr int64_t kMaxStringBytes = 2 * kMaxBlockStringBytes;
+
 bool is_within_ranges(const BlockSummary& summary, std::span<const KeyRange> key_ranges) {
   if (key_ranges.empty()) return true;
   const auto range = find_range_ending_after(key_ranges, summary.min_key);
@@ -85,6 +88,7 @@ bool RowCopier::prepare_pages(StoreLock& lock, Rowset& rowset, Block& block) con
   StoreState& state = *snapshot_.state;
   lock.assert_held(state.mutex);
   const auto is_present = [&](const ColumnInfo* column) {
+    lock.assert_held(state.mutex);
     return block.slots[column->slot].page && !state.is_column_released(*column);
   };
   const auto has_pages = [&] {
@@ -127,8 +131,8 @@ void RowCopier::copy_rows(std::span<const IndexedRow> rows, std::span<const KeyR
     Rowset& rowset = *snapshot_.version->get_rowsets()[begin->rowset_index];
     Block* block = find_block(*begin);
     if (!has_all_columns_ || batch_bytes >= kMaxBatchBytes || rowset.is_inherited ||
-        block == nullptr || !is_within_ranges(block->summary, key_ranges) ||
-        !prepare_pages(lock, rowset, *block)) {
+        block == nullptr || block->summary.string_bytes > kMaxStringBytes ||
+        !is_within_ranges(block->summary, key_ranges) || !prepare_pages(lock, rowset, *block)) {
       skipped_blocks.push_back(get_block_range(*begin));
       continue;
     }
