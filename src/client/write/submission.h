@@ -47,6 +47,8 @@ struct PendingWrite {
   WriteState state = WriteState::kWaiting;
   /// An attempt that gave no answer may have applied, or may still apply.
   bool is_ambiguous = false;
+  /// See WritePipeline::redirect_write.
+  bool was_redirected = false;
   /// These three are for producers. See WriteIdentity.
   bool is_report_only = false;
   /// No removed tablet with a lower ID than this origin ID has applied the write, unless

@@ -25,7 +25,6 @@ constexpr Duration kHealthyCallTimeout = 250ms;
 constexpr int kTimeoutLatencyFactor = 6;
 constexpr Duration kIsolatedCallTimeout = 5s;
 constexpr Duration kIsolationDuration = 2s;
-constexpr Duration kRedirectInterval = 100ms;
 constexpr int kFlushesPerLatency = 4;
 constexpr Duration kMaxFlushInterval = 4ms;
 /// A shorter delay would cost more in timer system calls than it saves.
@@ -742,9 +741,9 @@ void WritePipeline::send_writes(RemoteServer& server, const WriteList& list, boo
     for (size_t size_bytes = 0; index < writes.size() && size_bytes < kMaxRequestBytes; ++index) {
       PendingWrite& write = *writes[index];
       if (write.state != WriteState::kQueued) continue;
-      if (write.tablet->leader != &server &&
-          (get_queue(write).is_leader_known || context_.servers.is_silent(server))) {
-        // The leader has changed while the write waited for its flush.
+      // The leader may have changed while the write waited for its flush.
+      if (write.tablet->leader != &server && redirect_write(write)) continue;
+      if (context_.router.is_bypassed(*write.tablet, server)) {
         get_queue(write).is_leader_known = true;
         retry_write(write, 0s);
         continue;
@@ -916,17 +915,14 @@ void WritePipeline::handle_failure(PendingWrite& write, RemoteServer& server,
   }
   const MonotonicTime now = context_.scheduler.get_time();
   if (code == ErrorCode::kTimedOut) tablet.isolation_end_time = now + kIsolationDuration;
-  WriteQueue& queue = get_queue(write);
+  const WriteQueue& queue = get_queue(write);
   const bool is_redirected =
       (code == ErrorCode::kNotLeader || code == ErrorCode::kOutcomeUnknown) &&
       (tablet.leader != &server || !failure.leader_address.empty());
   context_.router.handle_failure(tablet, server, failure,
                                  queue.failure_count > 0 ? now - queue.first_failure_time : 0s);
-  if (is_redirected && queue.failure_count == 0 && now >= queue.next_redirect_time) {
-    queue.is_leader_known = true;
-    queue.next_redirect_time = now + kRedirectInterval;
-  }
   write.submission->last_transient_error = failure.error;
+  if (is_redirected && tablet.leader != &server && redirect_write(write)) return;
   retry_write(write, tablet.leader == &server ? failure.retry_delay : 0s);
 }
 
@@ -951,6 +947,21 @@ void WritePipeline::check_calls() {
       }
     }
   }
+}
+
+bool WritePipeline::redirect_write(PendingWrite& write) {
+  WriteQueue& queue = get_queue(write);
+  if (queue.failure_count > 0 || std::exchange(write.was_redirected, true)) return false;
+  ++context_.statistics.write_retry_count;
+  dispatch_again(write);
+  // New writes wait until those that are still at the former leader have followed this one.
+  queue.is_recovering = write.next != nullptr && write.next->state != WriteState::kWaiting;
+  if (queue.is_recovering) return true;
+  const MonotonicTime now = context_.scheduler.get_time();
+  for (PendingWrite* held = write.next; held != nullptr; held = held->next) {
+    if (held->state == WriteState::kWaiting) dispatch_write(*held, queue, now);
+  }
+  return true;
 }
 
 void WritePipeline::retry_write(PendingWrite& write, Duration min_delay) {

@@ -2,7 +2,8 @@
 //
 // The unfinished writes of one session to one tablet form a queue. Normally all of them are in
 // flight at once, each naming its predecessor. After a failure the queue waits for its attempts to
-// end, retries only its first write, and sends the rest once that has finished.
+// end, retries only its first write, and sends the rest once that has finished. A write that only
+// has another leader follows it without that wait.
 //
 // A restartable session first binds each submission's sequence number to a fingerprint of its rows,
 // through a session of its own, and holds the rows until then.
@@ -45,8 +46,6 @@ struct WriteQueue {
   bool is_leader_known = false;
   MonotonicTime first_failure_time;
   MonotonicTime retry_time;
-  /// Until then, no hint sets is_leader_known, because stale hints can form a cycle.
-  MonotonicTime next_redirect_time;
 };
 
 /// Writes, and the submissions that keep them alive even after they have finished.
@@ -184,6 +183,9 @@ class WritePipeline {
   void handle_failure(PendingWrite& write, RemoteServer& server, const TabletError& failure);
   void check_calls();
 
+  /// Sends an active write to its tablet's new leader at once, unless that would reorder its queue.
+  /// It returns false then, and for a second redirection, because stale hints can form a cycle.
+  bool redirect_write(PendingWrite& write);
   void retry_write(PendingWrite& write, Duration min_delay);
   void advance_queue(const std::shared_ptr<SessionState>& session, TabletId tablet_chain_id);
   void run_retries();

@@ -216,7 +216,7 @@ TEST_F(KnownOutageTest, known_bug_a_write_times_out_during_moves_across_a_broken
   write_for(10s);
   ASSERT_EQ(failure_count, 0);
   // The delay depends on the order of the moves and the link's failure, so there are many trials.
-  for (size_t trial = 0; trial < 40 && failure_count == 0; ++trial) {
+  for (size_t trial = 0; trial < 200 && failure_count == 0; ++trial) {
     const SimulatedNode& leader = find_leader(0);
     const SimulatedNode& other = cluster_->get_tservers()[trial % 4];
     if (&other == &leader) continue;
