@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "replication/testing/simulated_hosts.h"
 
 namespace nyala {
