@@ -3,7 +3,7 @@
 **Problem.** On 60 shared machines some server is stalled for 20 to 100 ms at most moments, and every batch and query waits for every leader.
 A follower needed 400 to 875 ms to replace a leader, so no stall ever led to an election. The protocol is in [replication.md](../../docs/internals/replication.md#takeovers).
 
-All figures are virtual time, from `takeover_test.cc`: round trips of 3 ms, syncs of 1 ms, and 100 batches and 100 queries a second, each of which involves every leader.
+Unless they say otherwise, figures are virtual time, from `takeover_test.cc`: round trips of 3 ms, syncs of 1 ms, and 100 batches and 100 queries a second, each of which involves every leader.
 
 ## Who detects
 
@@ -27,6 +27,7 @@ The slowest batch during one stall of 100 ms or more, where a batch normally tak
 | No takeover | The whole stall |
 | Takeover; the candidate answers when it has won | 29 to 46, usually 37 |
 | It answers as it starts the election, and holds what arrives meanwhile | 24 to 37, usually 28 |
+| The followers wait for two round trips instead of 1.25 | 25 to 42, usually 31 |
 
 The first figure already has three changes that were not measured alone. A vote names the voter's last entry, which saves the deferred follower's rejection and probe, two round trips. Followers keep 250 ms of entries
 in memory, which saves a read of the WAL. A leader that had to turn to its deferred follower stops deferring, so only the first entry waits for a stalled one.
@@ -39,8 +40,23 @@ Twelve servers with three tablets each, all stalled for 3% of the time. Latencie
 |---|---|---|
 | No stalls | 11/14/15 | 7/10/11 |
 | Without takeovers (six tablets each) | 12/65/98 | 9/60/94 |
-| With takeovers | 12/27/55 | 9/18/50 |
+| With takeovers, in the last three builds | 12/24 to 27/48 to 63 | 8 to 9/18 to 19/44 to 53 |
 | A model with detection after 10 ms and no other cost | 10/-/47 | 10/-/47 |
+
+The p99 is made of a dozen events in 40 s, so it varies with the schedule. In traces, most were two stalled replicas of one group. An early build with six tablets on each server had 93 and 68 ms, which was not traced.
+On six servers, the loss of a machine delays the slowest request to 32 ms, and its return to 23 ms.
+
+Real processes ran alternately for 10 s each: 12 servers on one machine, `--round-trip-ms 3`, 36 tablets, 1.2 million rows, 100 batches of 300 rows and 100 queries a second. All checked answers were right.
+The new build lacked the last change to the return, and also had views in the client. Latencies are p50/p99 in ms.
+
+| `--stall-fraction` | Batch, 0.6.0 | Batch, new | `status_board`, 0.6.0 | `status_board`, new |
+|---|---|---|---|---|
+| 0 (5 s) | 11/13 | 11/16 | 12/13 | 13/14, without an election |
+| 0.03 | 11/100 | 11/69 | 12/100 | 13/71 |
+| 0.03 | 12/107 | 12/71 | 13/109 | 13/71 |
+| 0.03 | 13/169 | **15/464** | 14/185 | **17/348** |
+
+Both versions were slower in the last pair, with as many elections as before. The machine and its disk were shared, but the cause was not found. The target of 50 ms is missed on real processes.
 
 ## Wrong guesses and failures
 
@@ -49,7 +65,7 @@ Twelve servers with three tablets each, all stalled for 3% of the time. Latencie
 - **1.25 round trips of silence were too few** on links whose delay varies tenfold: a healthy leader was replaced about once in 20 s. Two cost 2 ms more.
 - **A slow server as a candidate** took leaderships that it then had to give back. It now only votes.
 - **The return cost as much as the stall:** 33 ms. The old leader's rejection waits for the other tablets of its request, a write that was waiting for its timestamp still went to the old leader,
-  and the deposed leader named no successor for a round trip.
+  and the deposed leader named no successor for a round trip. Resending the whole queue at once gained little, since it still waited for the later attempts. Each write now follows by itself, which gave 22 to 26 ms.
 - **The typical round trip alone lags an overload by seconds.** With links at a third of the needed capacity, 18 tablets had 25 to 42 takeovers in 40 s. With the last tick's round trips too they had 13, and the backlog drained as fast as without takeovers.
 - **The closed timestamp limit was expected to be the problem.** It starts from physical time, so 18 elections a second keep the clock at most 200 ms ahead, and the clock upper bound is at least 250 ms ahead, so no vote waits for a sync. Nothing was changed.
   The clock then stands most of the time, which may explain part of the queries' higher median. That was not isolated.
@@ -70,4 +86,5 @@ That server now counts its excess itself, and reports it only after 2 s.
 - The threshold tables of the slow server detector, the client's circuit breaker and its hedge races were kept. A takeover sees only a server that answers no ping, and they cover slow disks, slow scan threads and packet loss.
   A stalled WAL could join the takeover, if a leader withheld its replies to pings and queries while a sync is overdue.
 - The masters do not move timestamp voters off slow servers. `choose_timestamp_voters` could rank by that. Three of five answer meanwhile.
+- Reading at the greatest acknowledged timestamp would avoid the wait for two stalled replicas. It was not modeled.
 - The tasks of a distributed query wait for a stalled server. Each backend of a gateway detects a stall for its own writes.

@@ -37,4 +37,6 @@ A server that is stopped for 600 of every 630 ms takes longer to be avoided. In 
 Under the [history checker's load](../../results/histories-with-views-and-changes.md), the slowest small write of four trials took 0.4, 2.0, 4.4 and 7.3 s, the last being the whole fault.
 Each pause is below the failure timeout. The cause was not traced further.
 
-**Test.** `a_server_without_cpu_time_delays_writes_by_over_a_second` in `tests/scenario/client/known_bugs_test.cc` has that write stall, in virtual time. Nothing reproduces the ceiling reliably.
+[Takeovers](../../design/takeovers.md) have ended that write stall in simulation. The real trials were not repeated.
+
+**Test.** `a_server_without_cpu_time_delays_no_request_by_a_second` in `tests/scenario/client/takeover_test.cc` has those pauses, in virtual time. Nothing reproduces the ceiling reliably.
