@@ -24,9 +24,20 @@ Guarded one-row upserts. The gateway, three tablet servers and pgbench ran on 6 
 | 1,500 | | 10,500 to 11,000 |
 | 5,000 | 1,250 for 4 s, then below 110, and 0 after 20 s | 10,100 to 11,000, from the first seconds on |
 
+## Rejection
+
+The queue first rejected nothing, so past the capacity latency grew until the clients ran out of connections.
+
+| Option | Result |
+|---|---|
+| Reject every statement that waits long | Not built. The 5,000 writers above wait 0.5 s each, and worked in 0.6.0. A transaction would lose its work, and an operator could not cancel anything |
+| Reject only after the timeout | Not built. At three times a capacity of 3,700/s, the excess would hold 1,500 connections, and each admitted query would wait nearly 200 ms |
+| **Reject reads outside a transaction block after 200 ms, and on arrival while that keeps happening** | Built. The queue then holds what ends in 50 ms |
+
+10,000 connections need no pooler: `max_connections = 2000` costs a gateway 41 MB more than 1,000, and 300 sessions took 1.7 MB each.
+
 ## What remains
 
 - Logins and exits take no slot. The 5,000 logins took 27 s. When those sessions all disconnected, the last statements took up to 11 s, and none failed.
   The exits' CPU time is the likely cause, which was not profiled. No test shows it: the effect is only a latency on saturated CPUs, and the simulator has no gateway.
-- The queue rejects nothing: `statement_timeout` and `max_connections` bound it.
 - Statements that each take more than 0.5 s are not limited.
