@@ -22,6 +22,10 @@ result, so only their result is checked. They can still have long steps, but in 
 The wrapper cannot tell this `kLimitExceeded` from the others, since a new error code would have been a wire change of its own. A plan that fails
 for another limit therefore runs up to four more times. Plans with over 200,000 constants are exempt, because a task reserves no memory for its plan.
 
+[Views](../../docs/internals/views.md) undid this from a query's fourth run on: the build brought all distinct values to the gateway, and each hit counted them on one thread.
+Eight sessions then completed 6.9 such queries a second instead of 32. The build of a distinct count now stops at 8 MiB per server, which `depot_join` stays below. The build
+of many groups has no such bound yet.
+
 ## The statistics sample
 
 It hashed every key of the table to select 30,000 rows, and so read all key pages and most others. It now selects one of every N blocks first, and reads 1,024 to

@@ -22,6 +22,25 @@ Reads had six mechanisms of admission. Four divided a server's threads and memor
 | | **The process's CPU time, sampled every 10 ms while heavy steps exist** | The thread limit alternates around a fractional budget, so it works with one CPU too |
 | Loads beside heavy reads | One queue by due time | A load's steps are always due, so a scan with an estimate of 10 s would wait for 40 s. Groups get equal time instead, which is also where a resource group's weight belongs |
 
+## Measurements
+
+`nyala bench --profile dense --rows 4000000 --active-rows 2500000 --write-rate 30000 --query-rate 250 --neighbor KIND`, on an otherwise idle machine. Three servers had 4 pinned
+CPUs each, and the gateway 8. **Each figure is one run of 10 to 14 s, with about 1,750 queries per phase at most**, and the first phase includes the builds of views. The two builds
+also differ by the move of views into the gateway, so the rows do not isolate this change. Only the runs with permits checked their answers.
+
+| Neighbors | Build | Query p99 alone, ms | Beside, ms | Their rate |
+|---|---|---|---|---|
+| 8 distinct counts | Bounded results and parts | 7.6 in the next run; 38 while warming | 22 | 32/s, on 1.7 `long-scan` CPUs per server |
+| 2 each of distinct counts, joins, sorts and deep pages | Also permits | 10.1 | 20.5 | 87/s. The distinct counts had a view |
+| A load into another table | Bounded results and parts | 7.6 | 96 | 730,000 rows/s |
+| The same | Also permits | 10.1; 20 after a restart | 50; 63 | 570,000; 670,000 rows/s |
+
+So a load still misses the target of twice the p99, and CPU time is not the cause: the servers used under 3 of their 4 CPUs. Queries wait for the small writes before their snapshot,
+whose p99 rose from 8 to between 68 and 87 ms. In the slow-request log, such a write spent up to 10 ms behind the compression of earlier requests in `WriteQueue`, and 9 to 31 ms in its commit, where the
+streams to the peers and the WAL are in order of arrival too. The next steps are to let a write pass earlier ones of other tablets in those three queues, or to shrink a load's window while light reads arrive.
+
+`CpuBudget` ran only against a model of a quota, in `cpu_budget_test.cc`, where heavy work gets at least 0.7 of the idle time on 1 to 32 CPUs. Backups, large updates and stalled clients were not measured.
+
 ## Wrong guesses
 
 - **Slices of large transactions as heavy work.** Small writes and reads of the same tablet are applied between slices, so they inherited the heavy queue's wait, and two scenarios of

@@ -20,6 +20,16 @@ constexpr uint32_t kMaxMarginLoadCount = 3;
 /// What a decoded step takes for each of its encoded bytes.
 constexpr size_t kDecodedStepFactor = 4;
 
+/// The view of a distinct count would bring all values to this client, and each hit would count
+/// them again on one thread. Beyond this state on one server, a distributed query is faster.
+constexpr size_t kMaxDistinctBuildBytes = 8 << 20;
+
+size_t get_max_build_bytes(const ScanPlan& plan, const exec::ViewOptions& options) {
+  return std::ranges::contains(plan.aggregates, AggregateKind::kCountDistinct, &Aggregate::kind)
+             ? std::min(options.memory_limit_bytes, kMaxDistinctBuildBytes)
+             : options.memory_limit_bytes;
+}
+
 }  // namespace
 
 ViewDriver::ViewDriver(Context& context, std::shared_ptr<ChangeFeed> feed,
@@ -50,7 +60,8 @@ void ViewDriver::start_build() {
       },
       kBuildViewMethod,
       [this](ScanRequest scan) {
-        return encode_message(BuildViewRequest{std::move(scan), options_.memory_limit_bytes});
+        return encode_message(BuildViewRequest{
+            std::move(scan), get_max_build_bytes(plan_->get_scan_plan(), options_)});
       });
   build_->start_calls([this](const Result<void>& result) {
     if (!result) return fail_view(Error(result.error()));

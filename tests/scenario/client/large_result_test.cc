@@ -58,6 +58,24 @@ TEST_F(LargeResultTest, distinct_values_do_not_reach_the_client) {
   EXPECT_EQ(earlier.timestamp, snapshot.timestamp);
 }
 
+TEST_F(LargeResultTest, only_a_small_distinct_count_gets_a_view) {
+  load_table();
+  const Expression key = make_column_reference(table_->schema.columns[0]);
+  // A view takes a byte for each group and key.
+  for (const auto& [group_count, has_view] : {std::pair<int64_t, bool>(2, true), {40, false}}) {
+    const ScanPlan plan{
+        .projections = {make_operation(ExpressionKind::kModulo, kInteger,
+                                       {key, make_constant(kInteger, group_count)})},
+        .aggregates = {{AggregateKind::kCountDistinct, key}},
+        .is_aggregation = true};
+    const uint64_t hit_count = client_->get_statistics().view_hit_count;
+    for (int count = 0; count < 8; ++count, get_simulation().run_for(200ms)) {
+      check_ok(collect_rows(plan));
+    }
+    EXPECT_EQ(client_->get_statistics().view_hit_count > hit_count, has_view) << group_count;
+  }
+}
+
 TEST_F(LargeResultTest, server_stops_at_the_bound_of_the_caller) {
   load_table();
   ScanPlan plan = make_distinct_count();
