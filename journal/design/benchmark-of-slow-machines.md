@@ -50,5 +50,8 @@ position that real time allows for it.
 Its first run on the new code found a crash: a session with a timeout of 20 ms cancelled a distributed `count(DISTINCT ...)`, whose scanner the blocking client cast to another type. The tests that allow
 failures passed nevertheless, because a gateway's restart after a crash looks like an injected kill. So every history test now reads the logs.
 
+To show that maintained results answer these queries, a scratch build ignored the retraction of large values from a maximum. One run of 20 s then had 104 violations, the first of `query_result`.
+A stress run of 100 s had 7,477 such queries, and all its checks took about a minute of CPU time.
+
 Not taken over from that checker: loop disks with power loss, stepped wall clocks, change scans, consumers, materialized views, `MERGE` and key updates, and its corruption of recorded histories.
 The unit tests of each check stand in for the last.

@@ -1,9 +1,11 @@
 """Histories with repeated queries, while every tablet server stalls again and again."""
 
 import contextlib
+import re
 import time
 
 import pytest
+from cluster_control import fetch_page
 from faults.network import assign_group_ids, break_link, drop_packets, restore_links
 
 from history.checker import find_violations
@@ -15,6 +17,16 @@ from history.workload import list_failed_requests, run_workload
 FLAGS = ["--seed=1", "--dashboards", "--transactions", "--preloaded-rows=64"]
 # For the gateways to start maintaining the results of the repeated queries.
 STEADY_SECONDS = 3
+
+
+def count_takeovers(cluster):
+    status = cluster.get_status()
+    pages = (
+        fetch_page(node["http_address"], "/metrics", status["http_password"])[1]
+        for node in status["nodes"]
+        if node["role"] == "tserver"
+    )
+    return sum(float(re.search(r"\nnyala_raft_takeovers_total (\S+)", page)[1]) for page in pages)
 
 
 @contextlib.contextmanager
@@ -40,6 +52,7 @@ def test_constant_stalls_fail_no_request(create_cluster, tmp_path, server_count,
     path = tmp_path / "history.jsonl"
     with run_stalled_workload(cluster, path, allows_failures=False, stall_fraction=stall_fraction):
         time.sleep(3 * STEADY_SECONDS)
+    assert count_takeovers(cluster) > 0
 
 
 @pytest.mark.parametrize(
