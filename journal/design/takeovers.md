@@ -40,7 +40,7 @@ Twelve servers with three tablets each, all stalled for 3% of the time. Latencie
 |---|---|---|
 | No stalls | 11/14/15 | 7/10/11 |
 | Without takeovers (six tablets each) | 12/65/98 | 9/60/94 |
-| With takeovers, in the last three builds | 12/24 to 27/48 to 63 | 8 to 9/18 to 19/44 to 53 |
+| With takeovers, in the last five builds | 12/24 to 27/48 to 66 | 8 to 9/18 to 21/44 to 61 |
 | A model with detection after 10 ms and no other cost | 10/-/47 | 10/-/47 |
 
 The p99 is made of a dozen events in 40 s, so it varies with the schedule. In traces, most were two stalled replicas of one group. An early build with six tablets on each server had 93 and 68 ms, which was not traced.
@@ -66,6 +66,7 @@ Both versions were slower in the last pair, with as many elections as before. Th
 - **A slow server as a candidate** took leaderships that it then had to give back. It now only votes.
 - **The return cost as much as the stall:** 33 ms. The old leader's rejection waits for the other tablets of its request, a write that was waiting for its timestamp still went to the old leader,
   and the deposed leader named no successor for a round trip. Resending the whole queue at once gained little, since it still waited for the later attempts. Each write now follows by itself, which gave 22 to 26 ms.
+- **A follower behind a link of 20 MB/s deposed a healthy leader during a load.** Parts of 256 KiB arrived 13 ms apart, which it took for silence. Each frame now excuses the time that another as large needs at 10 MB/s.
 - **The typical round trip alone lags an overload by seconds.** With links at a third of the needed capacity, 18 tablets had 25 to 42 takeovers in 40 s. With the last tick's round trips too they had 13, and the backlog drained as fast as without takeovers.
 - **The closed timestamp limit was expected to be the problem.** It starts from physical time, so 18 elections a second keep the clock at most 200 ms ahead, and the clock upper bound is at least 250 ms ahead, so no vote waits for a sync. Nothing was changed.
   The clock then stands most of the time, which may explain part of the queries' higher median. That was not isolated.

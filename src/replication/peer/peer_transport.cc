@@ -14,6 +14,8 @@ namespace {
 constexpr uint8_t kFrameFormatVersion = 8;
 /// A longer body is sent in parts, each of which shows that the sender is alive.
 constexpr size_t kMaxPartBytes = 256 << 10;
+/// 10 MB/s. The gaps between large parts on such a link must not count as silence.
+constexpr Duration kSlowLinkTimePerByte = std::chrono::nanoseconds(100);
 constexpr size_t kTicksPerPing = kTicksPerFailureTimeout / 4;
 /// The silence then lasts between 6 and 7 ticks, which leaves one for the election.
 constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
@@ -316,7 +318,9 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
     peer.is_inbound_alive = false;
     return update_peer_state(peer);
   }
-  if (!accept_header(peer, header) || !peer.is_up || is_ping) return;
+  if (!accept_header(peer, header)) return;
+  peer.receive_time += kSlowLinkTimePerByte * static_cast<int64_t>(frame.get_size());
+  if (!peer.is_up || is_ping) return;
   const std::string_view part = reader.get_remaining();
   if (part.size() == header.body_bytes) return handle_messages(peer, frame, reader);
   if (header.part_offset == 0) {

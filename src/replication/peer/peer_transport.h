@@ -163,7 +163,7 @@ class PeerTransport {
     TickDelay outgoing_round_trip;
     LinkHistory round_trip_history;
     MonotonicTime send_time;
-    /// Of the last frame or part.
+    /// Of the last frame or part, plus the time that a slow link needs for another as large.
     MonotonicTime receive_time;
     /// The longest interval between two frames to the peer, in this tick and in the previous one.
     std::array<Duration, 2> send_intervals{};
