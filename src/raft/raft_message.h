@@ -44,8 +44,8 @@ enum class MessageKind : uint8_t {
   kStateResponse,
   kVerified,  ///< The sender has ignored all earlier messages, and now takes part.
   /// A client has found the leader of `term` silent. `id` is the last entry that a candidate must
-  /// have for the sender's vote, and `round` is 1 if the sender would lead. RaftGroup gets neither
-  /// this kind nor the next.
+  /// have for the sender's vote, and `round` is 1 if the sender would lead. With an `index` of 1,
+  /// the target starts an attempt too. RaftGroup gets neither this kind nor the next.
   kTakeoverQuery,
   kTakeoverReply,  ///< The same fields. From the leader, it only shows that the leader runs.
 };

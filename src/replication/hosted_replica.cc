@@ -635,7 +635,7 @@ bool HostedReplica::request_leadership(bool has_capacity) {
   if (!preferred_leader || is_leader() || !is_running() || !group_.get_leader_id() ||
       (!has_capacity && preferred_leader != context_.options.server_id) ||
       context_.tick_count < next_transfer_tick_ || !is_first_with_capacity() ||
-      has_apply_backlog() || !may_lead()) {
+      has_apply_backlog() || !group_.can_lead() || !may_lead()) {
     return false;
   }
   next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;

@@ -9,6 +9,8 @@
 #include <cstdlib>
 
 #include "common/check.h"
+#include "common/version_gate.h"
+#include "replication/takeover/takeover_protocol.h"
 #include "replication/testing/simulated_hosts.h"
 
 namespace nyala {
@@ -33,8 +35,9 @@ ReplicaHostOptions draw_host_options(Random random) {
 
 class FaultScenario {
  public:
-  explicit FaultScenario(uint64_t seed)
-      : random_(seed),
+  explicit FaultScenario(uint64_t seed, bool has_takeovers = false)
+      : has_takeovers_(has_takeovers),
+        random_(seed),
         cluster_(kHostCount,
                  {.seed = seed,
                   .max_network_delay = random_.draw_bool(0.3) ? 20ms : 500us,
@@ -43,6 +46,15 @@ class FaultScenario {
                   .injects_faults = true},
                  draw_host_options(Random(~seed))),
         simulation_(cluster_.get_simulation()) {}
+
+  /// Counts those of the running processes.
+  double count_takeovers() {
+    double count = 0;
+    for (const SimulatedHost& host : cluster_.get_hosts()) {
+      if (host.host) count += host.get_counter_value("nyala_raft_takeovers_total");
+    }
+    return count;
+  }
 
   /// Returns the hash of the trace.
   uint64_t run_scenario() {
@@ -54,6 +66,7 @@ class FaultScenario {
       if (random_.draw_bool(fault_probability)) inject_fault();
       if (random_.draw_bool(fault_probability)) repair_host(draw_host());
       if (random_.draw_bool(0.05)) reconcile_group(draw_tablet_id(), /*moves_replicas=*/true);
+      if (has_takeovers_ && random_.draw_bool(0.2)) request_takeover();
       start_operations();
       simulation_.run_for(Duration(random_.draw_below(Duration(20ms).count())));
     }
@@ -106,6 +119,27 @@ class FaultScenario {
       const Timestamp timestamp = add_duration(host.host->read_clock(), lead - 10ms);
       cluster_.start_read(host, kind, kTabletIds, random_.draw_bool(0.2) ? Timestamp{} : timestamp);
     }
+  }
+
+  /// Asks a host to replace a leader, which it often delays for longer than the followers wait.
+  void request_takeover() {
+    const SimulatedHost& leader = draw_victim();
+    const SimulatedHost& follower = draw_host();
+    if (!follower.host) return;
+    if (random_.draw_bool(0.3)) {
+      simulation_.set_send_delay(leader.name, 100ms, 1);
+      simulation_.schedule_task(
+          20ms, [this, &leader] { simulation_.set_send_delay(leader.name, {}, 0); });
+    }
+    VersionGate& gate = follower.environment->get_version_gate();
+    gate.set_min_version(kTakeoverFeature.version);
+    gate.observe_cluster_version(kTakeoverFeature.version);
+    // The task that owns the client ends with the process.
+    auto client = std::make_unique<RpcClient>(*follower.environment);
+    client->send_call(follower.get_member().address, kTakeoverMethod,
+                      TakeoverRequest{leader.get_member().address, kTabletIds}.encode_request(), 1s,
+                      [](const Result<SharedBytes>&) {});
+    follower.environment->get_loop().start_timer(100ms, [client = std::move(client)] {});
   }
 
   void inject_fault() {
@@ -268,6 +302,7 @@ class FaultScenario {
     return text;
   }
 
+  const bool has_takeovers_;
   Random random_;
   SimulatedHosts cluster_;
   Simulation& simulation_;
@@ -278,13 +313,28 @@ uint64_t get_setting(const char* variable, uint64_t default_value) {
   return text == nullptr ? default_value : std::strtoull(text, nullptr, 10);
 }
 
-TEST(RandomFaults, keep_logs_snapshots_and_acknowledged_writes_correct) {
+/// Returns the sum of FaultScenario::count_takeovers.
+double run_seeds(bool has_takeovers) {
+  double takeover_count = 0;
   const uint64_t first_seed = get_setting("NYALA_FIRST_SEED", 1);
   const uint64_t end_seed = first_seed + get_setting("NYALA_SEED_COUNT", 60);
-  for (uint64_t seed = first_seed; seed < end_seed && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("replay with NYALA_FIRST_SEED={} NYALA_SEED_COUNT=1", seed));
-    FaultScenario(seed).run_scenario();
+    FaultScenario scenario(seed, has_takeovers);
+    scenario.run_scenario();
+    takeover_count += scenario.count_takeovers();
   }
+  return takeover_count;
+}
+
+TEST(RandomFaults, keep_logs_snapshots_and_acknowledged_writes_correct) {
+  EXPECT_EQ(run_seeds(/*has_takeovers=*/false), 0);
+}
+
+TEST(RandomFaults, keep_the_same_promises_with_frequent_takeovers) {
+  const double takeover_count = run_seeds(/*has_takeovers=*/true);
+  RecordProperty("takeover_count", static_cast<int>(takeover_count));
+  EXPECT_GT(takeover_count, 0);
 }
 
 TEST(RandomFaults, give_the_same_trace_for_the_same_seed) {

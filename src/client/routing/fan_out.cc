@@ -75,7 +75,8 @@ RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* exclu
       return candidate;
     }
   }
-  return *tablet.replicas[first_index % replica_count];
+  RemoteServer& first = *tablet.replicas[first_index % replica_count];
+  return context_.router.is_bypassed(tablet, first) ? *tablet.leader : first;
 }
 
 void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded,

@@ -47,6 +47,7 @@ SilenceDetector::SilenceDetector(Scheduler& scheduler, std::function<void(size_t
 SilenceDetector::TrackedCall::TrackedCall(SilenceDetector& detector, size_t server_index,
                                           RpcMethod method)
     : detector_(detector),
+      detector_token_(detector.lifetime_.get_token()),
       server_index_(server_index),
       method_(method),
       start_time_(detector.scheduler_.get_time()) {
@@ -63,6 +64,7 @@ SilenceDetector::TrackedCall::TrackedCall(SilenceDetector& detector, size_t serv
 }
 
 SilenceDetector::TrackedCall::~TrackedCall() {
+  if (detector_token_.expired()) return;
   ServerState& server = detector_.servers_[server_index_];
   const auto calls = find_method(server.pending_calls, method_);
   if (--calls->count == 0) server.pending_calls.erase(calls);

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "client/scheduler.h"
+#include "io/lifetime.h"
 #include "io/rpc.h"
 
 namespace nyala::client_internal {
@@ -24,7 +25,8 @@ class SilenceDetector {
   SilenceDetector(Scheduler& scheduler, std::function<void(size_t)> send_ping,
                   std::function<void(size_t)> on_silence);
 
-  /// A call is pending until this is destroyed, which must precede the detector's destruction.
+  /// A call is pending until this is destroyed. A failed call can outlive the detector, in the
+  /// loop's queue.
   class TrackedCall {
    public:
     TrackedCall(SilenceDetector& detector, size_t server_index, RpcMethod method);
@@ -35,6 +37,7 @@ class SilenceDetector {
 
    private:
     SilenceDetector& detector_;
+    const std::weak_ptr<void> detector_token_;
     const size_t server_index_;
     const RpcMethod method_;
     const MonotonicTime start_time_;
@@ -88,6 +91,7 @@ class SilenceDetector {
   std::deque<ServerState> servers_;
   size_t pending_call_count_ = 0;
   Timer timer_;
+  Lifetime lifetime_;
 };
 
 }  // namespace nyala::client_internal

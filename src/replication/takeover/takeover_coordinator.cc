@@ -15,8 +15,11 @@ constexpr Duration kSilenceMargin = 1ms;
 /// The leader's reply may arrive together with another voter's, above all if this server was
 /// paused, and must be read first.
 constexpr Duration kReplyMargin = 500us;
-/// Further requests get the present leaders at once.
+/// A tablet takes one byte of a request, and about 60 while its response is built.
+constexpr size_t kMaxRequestBytes = 1 << 20;
+/// Beyond either limit, a request gets the present leaders at once.
 constexpr size_t kMaxRequestCount = 10'000;
+constexpr size_t kMaxPendingBytes = 4 * kMaxRequestBytes;
 
 }  // namespace
 
@@ -29,37 +32,50 @@ TakeoverCoordinator::TakeoverCoordinator(HostContext& context,
                              "that a client had found silent.")) {}
 
 void TakeoverCoordinator::handle_request(const SharedBytes& encoded, RpcResponder responder) {
+  const size_t size_bytes = encoded.get_size();
+  if (size_bytes > kMaxRequestBytes) {
+    return responder.send_error(make_error(ErrorCode::kLimitExceeded,
+                                           "TakeoverRequest has {} bytes; the limit is {}",
+                                           size_bytes, kMaxRequestBytes)
+                                    .error());
+  }
   Result<TakeoverRequest> request = TakeoverRequest::decode_request(encoded.get_view());
   if (!request) return responder.send_error(request.error());
   if (context_.environment.get_version_gate().is_feature_enabled(kTakeoverFeature)) {
     for (const TabletId tablet_id : request->tablet_ids) {
       HostedReplica* replica = find_replica_(tablet_id);
       if (replica != nullptr && replica->get_leader_hint().address == request->leader_address) {
-        start_attempt(*replica);
+        start_attempt(*replica, /*is_client_request=*/true);
       }
     }
   }
   PendingRequest pending{*std::move(request), std::move(responder),
-                         context_.loop.get_monotonic_time() + get_attempt_timeout()};
-  if (requests_.size() >= kMaxRequestCount) return send_response(pending);
+                         context_.loop.get_monotonic_time() + get_attempt_timeout(), size_bytes};
+  if (requests_.size() >= kMaxRequestCount || pending_bytes_ + size_bytes > kMaxPendingBytes) {
+    return send_response(pending);
+  }
+  pending_bytes_ += size_bytes;
   requests_.push_back(std::move(pending));
   context_.schedule_flush();
 }
 
-void TakeoverCoordinator::start_attempt(HostedReplica& replica) {
+void TakeoverCoordinator::start_attempt(HostedReplica& replica, bool is_client_request) {
   const RaftGroup& group = replica.get_group();
-  if (!replica.has_leader() || group.is_leader() || group.is_unverified()) return;
+  // A server is not its own peer. A dropped replica names its last leader even if that is
+  // forgotten.
+  if (!context_.transport->is_peer_up(group.get_leader_id()) || group.is_unverified()) return;
   Attempt& attempt = attempts_[replica.get_tablet_id()];
   if (attempt.term == group.get_term() && attempt.leader_id == group.get_leader_id()) return;
   attempt = {.leader_id = group.get_leader_id(),
              .term = group.get_term(),
              .start_time = context_.loop.get_monotonic_time(),
              .bids = {Bid{}}};
-  send_queries(replica, attempt);
+  send_queries(replica, attempt, /*starts_attempts=*/is_client_request);
   schedule_poll();
 }
 
-void TakeoverCoordinator::send_queries(const HostedReplica& replica, Attempt& attempt) {
+void TakeoverCoordinator::send_queries(const HostedReplica& replica, Attempt& attempt,
+                                       bool starts_attempts) {
   const RaftGroup& group = replica.get_group();
   const Bid bid{context_.options.server_id, group.get_voting_position(), replica.may_take_over()};
   attempt.bids.front() = bid;
@@ -69,6 +85,7 @@ void TakeoverCoordinator::send_queries(const HostedReplica& replica, Attempt& at
                                      {.kind = MessageKind::kTakeoverQuery,
                                       .term = attempt.term,
                                       .id = bid.last_id,
+                                      .index = LogIndex{starts_attempts},
                                       .round = bid.is_candidate});
   }
 }
@@ -78,7 +95,7 @@ void TakeoverCoordinator::handle_message(ServerId sender, HostedReplica& replica
   const TabletId tablet_id = replica.get_tablet_id();
   if (message.term != replica.get_term()) return;
   const bool is_query = message.kind == MessageKind::kTakeoverQuery;
-  if (is_query) start_attempt(replica);
+  if (is_query && message.index) start_attempt(replica, /*is_client_request=*/false);
   const auto found = attempts_.find(tablet_id);
   const bool has_attempt = found != attempts_.end() && found->second.term == message.term;
   if (is_query && (has_attempt || replica.is_leader())) {
@@ -179,7 +196,7 @@ void TakeoverCoordinator::renew_bids() {
     const HostedReplica* replica = find_replica_(tablet_id);
     if (replica != nullptr && replica->get_term() == attempt.term &&
         replica->get_group().get_voting_position() != attempt.bids.front().last_id) {
-      send_queries(*replica, attempt);
+      send_queries(*replica, attempt, /*starts_attempts=*/false);
     }
   }
 }
@@ -193,6 +210,7 @@ void TakeoverCoordinator::answer_requests() {
     while (index < tablet_ids.size() && has_outcome(tablet_ids[index])) ++index;
     if (index < tablet_ids.size() && now < pending.deadline) return false;
     send_response(pending);
+    pending_bytes_ -= pending.size_bytes;
     return true;
   });
 }

@@ -11,7 +11,7 @@
 
 namespace nyala {
 
-/// A follower that a client or another follower has asked sends kTakeoverQuery to all other voters.
+/// A follower that a client has asked, itself or through one other follower, queries all voters.
 /// The leader's reply ends its attempt. It starts an ordinary election if a majority has replied
 /// with logs that let it win, no better candidate is among them, and the leader has been silent for
 /// longer than a round trip. So this replaces only the pre-vote, and no promise depends on it.
@@ -51,14 +51,16 @@ class TakeoverCoordinator {
     TakeoverRequest request;
     RpcResponder responder;
     MonotonicTime deadline;
+    size_t size_bytes = 0;
     /// The tablets before it have had an outcome.
     size_t awaited_index = 0;
   };
 
   /// Does nothing if an attempt is running, or if the replica follows no leader.
-  void start_attempt(HostedReplica& replica);
-  /// Renews this replica's bid.
-  void send_queries(const HostedReplica& replica, Attempt& attempt);
+  void start_attempt(HostedReplica& replica, bool is_client_request);
+  /// Renews this replica's bid. Only a client's request may lead to `starts_attempts`, or followers
+  /// that have the leader's reply would restart each other's attempts forever.
+  void send_queries(const HostedReplica& replica, Attempt& attempt, bool starts_attempts);
   void schedule_poll();
   void poll_attempts();
   /// Returns true if the attempt has ended.
@@ -76,6 +78,7 @@ class TakeoverCoordinator {
   const std::function<HostedReplica*(TabletId)> find_replica_;
   std::map<TabletId, Attempt> attempts_;
   std::list<PendingRequest> requests_;
+  size_t pending_bytes_ = 0;
   /// PeerTransport::get_own_round_trip at the current poll.
   Duration own_round_trip_{};
   bool is_poll_scheduled_ = false;

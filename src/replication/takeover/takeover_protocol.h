@@ -15,7 +15,7 @@ inline constexpr Feature kTakeoverFeature{.version = 7, .name = "takeovers"};
 inline constexpr RpcMethod kTakeoverMethod{6};
 
 /// The server responds once each tablet has another leader, or `leader_address` has answered, or
-/// the attempt has expired.
+/// the attempt has expired. A request above 1 MiB gives kLimitExceeded.
 struct TakeoverRequest {
   std::string encode_request() const;
   /// Error: kCorruption.
