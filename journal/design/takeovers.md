@@ -63,6 +63,8 @@ Both versions were slower in the last pair, with as many elections as before. Th
 - **Bids were frozen at first,** so that both followers would choose alike. But a follower that wakes from its own stall answers before it has read its leader's last appends. Both then campaigned, and the split vote cost 107 ms.
   A changed log now renews the bid, and the better of two rivals campaigns again at once.
 - **1.25 round trips of silence were too few** on links whose delay varies tenfold: a healthy leader was replaced about once in 20 s. Two cost 2 ms more.
+- **A fast network made time slices look like stalls.** With 60 real servers on 32 cores, 3,000 queries a second and no fault, 4,018 elections ran in 8 s. All waits together were about 9 ms there.
+  A follower now waits at least 7 ms, and longer after each takeover whose leader was back within 10 ms. That was checked in simulation only.
 - **A slow server as a candidate** took leaderships that it then had to give back. It now only votes.
 - **The return cost as much as the stall:** 33 ms. The old leader's rejection waits for the other tablets of its request, a write that was waiting for its timestamp still went to the old leader,
   and the deposed leader named no successor for a round trip. Resending the whole queue at once gained little, since it still waited for the later attempts. Each write now follows by itself, which gave 22 to 26 ms.

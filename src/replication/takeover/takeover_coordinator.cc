@@ -12,6 +12,15 @@ using namespace std::chrono_literals;
 constexpr Duration kPollInterval = 500us;
 /// The leader must be silent for two typical round trips, and this much more.
 constexpr Duration kSilenceMargin = 1ms;
+/// On a fast network, this keeps the kernel's time slices from counting as stalls.
+constexpr Duration kMinSilence = 7ms;
+/// A takeover has gained nothing if the leader runs again within this time.
+constexpr Duration kMinUsefulStall = 10ms;
+/// Each such takeover doubles the extra silence and adds the step. Any other halves it, and so does
+/// each half-life.
+constexpr Duration kExtraSilenceStep = 4ms;
+constexpr Duration kMaxExtraSilence = 60ms;
+constexpr Duration kExtraSilenceHalfLife = 30s;
 /// The leader's reply may arrive together with another voter's, above all if this server was
 /// paused, and must be read first.
 constexpr Duration kReplyMargin = 500us;
@@ -154,12 +163,36 @@ bool TakeoverCoordinator::advance_attempt(TabletId tablet_id, const Attempt& att
   // The second term follows a general overload within a tick.
   const Duration round_trip =
       std::max(transport.get_typical_round_trip(attempt.leader_id), own_round_trip_);
-  if (now < attempt.earliest_time || silence < 2 * round_trip + kSilenceMargin ||
+  const Duration min_silence =
+      std::max(2 * round_trip + kSilenceMargin, kMinSilence) + get_extra_silence(now);
+  if (now < attempt.earliest_time || silence < min_silence ||
       !is_best_candidate(*replica, attempt)) {
     return false;
   }
-  if (replica->take_over_leadership()) takeovers_.Increment();
+  if (replica->take_over_leadership()) {
+    takeovers_.Increment();
+    review_takeover(attempt.leader_id, now);
+  }
   return true;
+}
+
+Duration TakeoverCoordinator::get_extra_silence(MonotonicTime now) const {
+  return extra_silence_ /
+         (1 << std::min<int64_t>((now - review_time_) / kExtraSilenceHalfLife, 30));
+}
+
+void TakeoverCoordinator::review_takeover(ServerId leader_id, MonotonicTime start_time) {
+  if (!reviewed_leaders_.insert(leader_id).second) return;
+  context_.loop.start_timer(kMinUsefulStall, [=, this] {
+    reviewed_leaders_.erase(leader_id);
+    const MonotonicTime now = context_.loop.get_monotonic_time();
+    const Duration extra_silence = get_extra_silence(now);
+    const bool has_returned = context_.transport->get_receive_time(leader_id) > start_time;
+    extra_silence_ = has_returned
+                         ? std::min(2 * extra_silence + kExtraSilenceStep, kMaxExtraSilence)
+                         : extra_silence / 2;
+    review_time_ = now;
+  });
 }
 
 bool TakeoverCoordinator::is_best_candidate(const HostedReplica& replica, const Attempt& attempt) {

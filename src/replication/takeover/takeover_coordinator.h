@@ -5,6 +5,7 @@
 
 #include <list>
 #include <map>
+#include <set>
 
 #include "replication/hosted_replica.h"
 #include "replication/takeover/takeover_protocol.h"
@@ -65,6 +66,10 @@ class TakeoverCoordinator {
   void poll_attempts();
   /// Returns true if the attempt has ended.
   bool advance_attempt(TabletId tablet_id, const Attempt& attempt, MonotonicTime now);
+  /// Returns how much longer a leader must be silent because recent takeovers came too early.
+  Duration get_extra_silence(MonotonicTime now) const;
+  /// Adapts that time, once for all tablets that are taken from `leader_id` together.
+  void review_takeover(ServerId leader_id, MonotonicTime start_time);
   static bool is_best_candidate(const HostedReplica& replica, const Attempt& attempt);
   /// For the logs that appends have extended, which were in flight or unread during a pause.
   void renew_bids();
@@ -81,6 +86,11 @@ class TakeoverCoordinator {
   size_t pending_bytes_ = 0;
   /// PeerTransport::get_own_round_trip at the current poll.
   Duration own_round_trip_{};
+  /// As of `review_time_`.
+  Duration extra_silence_{};
+  MonotonicTime review_time_;
+  /// The servers for which the timer of review_takeover runs.
+  std::set<ServerId> reviewed_leaders_;
   bool is_poll_scheduled_ = false;
   prometheus::Counter& takeovers_;
 };

@@ -266,6 +266,22 @@ TEST_F(TakeoverTest, stalls_that_follow_the_leader_cause_a_bounded_number_of_tak
   check_exactly_once();
 }
 
+TEST_F(TakeoverTest, stalls_that_end_during_the_election_soon_cause_no_more_takeovers) {
+  start_servers(6);
+  const auto run_with_stalls = [&] {
+    for (size_t turn = 0; turn < 60; ++turn) {
+      pause_after(turn * 253ms, cluster_->get_tservers()[turn % 6].get_machine(), 24ms);
+    }
+    run_requests(15s);
+    return count_takeovers();
+  };
+  const double initial_count = run_with_stalls();
+  EXPECT_GT(initial_count, 0);
+  // Without adaptation, most of the 60 stalls would move 3 tablets.
+  EXPECT_LT(run_with_stalls() - initial_count, 20);
+  check_exactly_once();
+}
+
 TEST_F(TakeoverTest, leaderships_leave_a_server_that_stalls_more_often_than_the_others) {
   start_servers(6, /*tablets_per_server=*/8);
   SimulatedNode& noisy_node = cluster_->get_tservers()[0];
