@@ -52,8 +52,19 @@ The first fix costs no latency. Over 18 seeds of `frequent_stalls_of_all_servers
   The removal checks only that the remaining voters count as up. That is older than takeovers, but a write no longer waits until the failure is known. A round among the remaining voters before the removal would shorten the window to a round trip.
 - **The p99 limit of `frequent_stalls_of_all_servers_delay_few_requests` is within its noise.** Over 24 seeds the batches' p99 ranged from 50 to 77 ms, against a limit of 75 ms. So any change of the schedule can fail that test, and one intermediate state of these fixes did.
 - A follower answers a request only once all of its tablets have an outcome. One tablet without a majority delays the client's move for the others by up to 250 ms.
+- The allowance for a large frame ends with the next frame. By the code, a large part that follows a small one on a slow link can still count as silence.
 - One follower's silence suffices. The others vote even if they hear the leader, so a broken link between a leader and a follower can cost an election, if a client asks then.
 
 ## Runs
 
-RUNS
+All had the fixes, and no seed failed.
+
+| Run | First seed | Seeds |
+|---|---|---|
+| `nyala-simulate --faults stalls` | 9100000, 9400000 | 60, 100 |
+| With `kill power_loss restored_disk wiped_disk graceful_restart` | 9200000 | 40 |
+| With `one_way_partition connection_reset clock_jump deposed_leader timestamp_voter_move client_crash` | 9300000 | 30 |
+| With each seed's own faults | 9500000 | 80 |
+| `keep_the_same_promises_with_frequent_takeovers`, in `replication_test`, with over 5,000 takeovers | 5000 | 300 |
+
+No real process and no sanitizer ran.
