@@ -50,7 +50,8 @@ ScanPlan DashboardReader::draw_plan() {
   ScanPlan plan{.projections = {group},
                 .aggregates = {{kCount}, {kSum, counter}, {kMax, counter}, {kCountDistinct, group}},
                 .is_aggregation = true};
-  switch (random_.draw_below(5)) {
+  if (random_.draw_bool(0.15)) plan_index_ = random_.draw_below(5);
+  switch (plan_index_) {
     case 0:
       plan.filter = id_bound;
       break;
@@ -63,7 +64,7 @@ ScanPlan DashboardReader::draw_plan() {
       plan.limit = 3;
       break;
     default:
-      plan = {.filter = random_.draw_bool(0.5) ? id_bound : slice,
+      plan = {.filter = plan_index_ == 3 ? id_bound : slice,
               .projections = {counter, id},
               .sort_keys = {{0, /*is_descending=*/true}, {1}},
               .limit = 3};
@@ -72,7 +73,10 @@ ScanPlan DashboardReader::draw_plan() {
 }
 
 void DashboardReader::schedule_step() {
-  process_.schedule_task(2 * workload_.scenario.read_interval, [this] { run_step(); });
+  // Bursts reach a view before the next fault or schema change ends it.
+  const Duration interval = workload_.scenario.read_interval;
+  process_.schedule_task(random_.draw_bool(0.8) ? interval / 8 : 3 * interval,
+                         [this] { run_step(); });
 }
 
 void DashboardReader::run_step() {

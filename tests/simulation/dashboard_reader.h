@@ -25,6 +25,8 @@ class DashboardReader {
   Random& random_;
   /// Of the moving bound, as a key.
   RowKey position_ = 0;
+  /// Changes rarely, so that the scans of one plan follow each other.
+  uint64_t plan_index_ = 0;
   uint64_t hit_count_ = 0;
 };
 

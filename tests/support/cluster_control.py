@@ -199,3 +199,15 @@ class Cluster:
             log = path.read_text(errors="replace")
             if report := SANITIZER_REPORT.search(log):
                 raise AssertionError(f"{path}:\n{log[report.start() :][:8000]}")
+
+
+def sum_server_counter(cluster: Cluster, name: str) -> float:
+    """Returns the sum of a metric over the tablet servers."""
+    status = cluster.get_status()
+    pages = [
+        fetch_page(node["http_address"], "/metrics", status["http_password"])[1]
+        for node in status["nodes"]
+        if node["role"] == "tserver"
+    ]
+    pattern = re.compile(rf"^{name}\S* (\S+)", re.MULTILINE)
+    return sum(float(pattern.search(page)[1]) for page in pages)

@@ -240,7 +240,8 @@ void TableScanner::handle_forwarded_read(ForwardedResult result) {
 }
 
 bool TableScanner::read_view() {
-  if (!std::exchange(options_.allows_views, false) || uses_stream_ ||
+  // A view loads its first rows from all tablets that the plan can read.
+  if (!std::exchange(options_.allows_views, false) || uses_stream_ || is_scan_part(options_) ||
       options_.replica_preference != ReplicaPreference::kLeader) {
     return false;
   }

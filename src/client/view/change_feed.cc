@@ -12,7 +12,9 @@ using namespace std::chrono_literals;
 
 /// A feed gives up after a longer outage or pause. It so cannot bridge a recovery by an operator.
 constexpr Duration kMaxGap = 10s;
-constexpr size_t kMaxRunningRoundCount = 16;
+/// These two limit the running rounds. The second applies only to those at given snapshots.
+constexpr size_t kMaxFetchedRoundCount = 16;
+constexpr size_t kMaxRoundCount = 64;
 /// While scans wait for a round, the next starts after this time plus that per responding server.
 /// It bounds the share of a thread that a feed takes to about a third.
 constexpr Duration kMinRoundInterval = 1ms;
@@ -69,18 +71,23 @@ void ChangeFeed::wait_for_latest(Waiter waiter) {
 }
 
 void ChangeFeed::wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waiter) {
-  if (has_failed_ || count_running_rounds() >= 4 * kMaxRunningRoundCount) return;
+  if (has_failed_ || rounds_.size() >= kMaxRoundCount) return;
   std::vector<Waiter> waiters;
   waiters.push_back(std::move(waiter));
   ++awaited_round_count_;
-  start_round(snapshot, std::move(waiters), {});
+  start_round(snapshot, std::move(waiters), std::nullopt);
+}
+
+size_t ChangeFeed::count_fetched_rounds() const {
+  return fetches_.size() + std::ranges::count_if(rounds_, &Round::is_fetched);
 }
 
 void ChangeFeed::schedule_fetch() {
-  if (has_failed_ || count_running_rounds() >= kMaxRunningRoundCount) return timer_.cancel_timer();
+  const size_t round_count = count_fetched_rounds();
+  if (has_failed_ || round_count >= kMaxFetchedRoundCount) return timer_.cancel_timer();
   const MonotonicTime now = context_.scheduler.get_time();
   // The rounds behind a stalled one become rarer, so that they cover a longer stall.
-  const auto delay_factor = static_cast<int>(1 + count_running_rounds() / 4);
+  const auto delay_factor = static_cast<int>(1 + round_count / 4);
   MonotonicTime time = last_fetch_time_ + std::max(idle_interval_, min_interval_) * delay_factor;
   if (!waiters_.empty()) {
     time =
@@ -112,7 +119,7 @@ void ChangeFeed::start_fetch() {
 }
 
 void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
-                             Duration fetch_time) {
+                             std::optional<Duration> fetch_time) {
   const IssuedTimestamp origin = snapshot_.timestamp ? snapshot_ : snapshot;
   const bool is_reversed = snapshot.timestamp < origin.timestamp;
   const IssuedTimestamp& later = is_reversed ? origin : snapshot;
@@ -127,7 +134,7 @@ void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter
   }
   snapshot_ = snapshot;
   Round& round = rounds_.emplace_back(++last_round_number_, std::make_shared<FeedStep>(),
-                                      std::move(waiters), interval);
+                                      std::move(waiters), interval, fetch_time.has_value());
   FeedStep& step = *round.step;
   step.snapshot = snapshot;
   step.columns = prepare_subscribers(snapshot);
@@ -143,7 +150,7 @@ void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter
   round.read->start_calls([this, &round, fetch_time](const Result<void>& result) {
     if (!result) return fail_feed(Error(result.error()));
     round.step->timing = round.read->get_timing();
-    round.step->timing.snapshot_choice = fetch_time;
+    round.step->timing.snapshot_choice = fetch_time.value_or(Duration());
     round.is_complete = true;
     finish_rounds();
   });

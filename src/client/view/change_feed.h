@@ -88,18 +88,22 @@ class ChangeFeed {
     std::vector<Waiter> waiters;
     /// Between its two snapshots.
     Duration interval{};
+    /// False if a scan has given it its snapshot.
+    bool is_fetched = false;
     uint64_t recovery_epoch_sum = 0;
     std::unique_ptr<PartialResultRead> read;
     bool is_complete = false;
   };
 
   Duration get_retry_timeout() const;
-  size_t count_running_rounds() const { return fetches_.size() + rounds_.size(); }
+  /// Omits the running rounds at given snapshots, whose stream must not prevent all fetches.
+  size_t count_fetched_rounds() const;
   /// Sets the timer for the next fetch.
   void schedule_fetch();
   void start_fetch();
+  /// `fetch_time` is absent for a given snapshot.
   void start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
-                   Duration fetch_time);
+                   std::optional<Duration> fetch_time);
   /// Returns the columns of all subscribers, and starts the new ones.
   std::vector<Expression> prepare_subscribers(const IssuedTimestamp& snapshot);
   static Result<void> add_result(Round& round, const SharedBytes& result);

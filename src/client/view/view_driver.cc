@@ -83,6 +83,11 @@ void ViewDriver::add_step(const std::shared_ptr<FeedStep>& step) {
   observer_->observe_step(*step);
 }
 
+// The feed's error says nothing about the plan, so it must not count as a lasting one of the view.
+void ViewDriver::end_subscription(const Error& cause) {
+  fail_view({ErrorCode::kUnavailable, cause.message});
+}
+
 void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
   const std::optional<IssuedTimestamp> snapshot = read->snapshot;
   auto waiter = [driver = weak_from_this(), read = std::move(read)](const FeedStep& step) mutable {

@@ -46,7 +46,7 @@ class ViewDriver final : public FeedSubscriber, public std::enable_shared_from_t
   std::span<const Expression> get_columns() const override { return columns_; }
   void start_subscription(const IssuedTimestamp& snapshot) override;
   void add_step(const std::shared_ptr<FeedStep>& step) override;
-  void end_subscription(const Error& cause) override { fail_view(cause); }
+  void end_subscription(const Error& cause) override;
 
  private:
   /// One step, scan, result of the build or result of a load.

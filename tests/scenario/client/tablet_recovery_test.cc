@@ -50,6 +50,26 @@ TEST_F(DiscardedLogTest, a_commit_waits_for_an_earlier_attempt_whose_decision_wa
   wait_until([&] { return running_count == 0; });
 }
 
+TEST_F(DiscardedLogTest, a_view_does_not_keep_discarded_writes) {
+  client_options_.views.min_row_count = 0;
+  start_cluster(make_count_table(1));
+  const auto expect_row_count = [&](int64_t expected) {
+    const uint64_t hit_count = client_->get_statistics().view_hit_count;
+    for (int round = 0; round < 100; ++round) {
+      const ScanResult result =
+          check_ok(collect_rows({.aggregates = {{AggregateKind::kCount}}, .is_aggregation = true}));
+      EXPECT_EQ(result.batches.at(0).columns[0].get_int64(0), expected);
+    }
+    EXPECT_GT(client_->get_statistics().view_hit_count, hit_count);
+  };
+  increment_rows(0, 1);
+  cluster_->get_tservers()[0].get_machine().kill_process();
+  increment_rows(1, 2);
+  expect_row_count(2);
+  recover_from_first_server();
+  expect_row_count(1);
+}
+
 TEST_F(DiscardedLogTest, a_consumer_that_may_have_read_discarded_writes_must_reload) {
   start_cluster(make_count_table(1));
   const auto create_consumer = [&] {

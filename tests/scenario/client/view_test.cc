@@ -210,6 +210,66 @@ TEST_F(ViewTest, maintains_the_first_rows_of_each_value_of_a_parameter) {
   EXPECT_LE(sum_metric("nyala_scanned_rows_total"), 12 * 1000);
 }
 
+TEST_F(ViewTest, returns_only_the_first_rows_of_the_tablets_of_a_scan_part) {
+  start_filled_cluster();
+  const auto read_first_keys = [&] {
+    const ScanResult result = check_ok(
+        collect_rows({.projections = {get_column(kKeyColumn)}, .sort_keys = {{0}}, .limit = 20},
+                     {.first_tablet = {table_->tablets[4].origin_id}}));
+    return std::vector(std::from_range, result.batches.at(0).columns[0].get_int64_values());
+  };
+  const std::vector<int64_t> expected = read_first_keys();
+  EXPECT_GT(expected.back(), 19);
+  for (int round = 0; round < 10; ++round) EXPECT_EQ(read_first_keys(), expected);
+}
+
+TEST_F(ViewTest, serves_the_latest_snapshot_while_scans_at_given_snapshots_keep_arriving) {
+  start_filled_cluster();
+  count_misses({1000, 1000});
+  find_leader(0).get_machine().set_executor_delay(15ms);
+  int running_count = 0;
+  const auto check_totals = [&](Result<ScanResult> result) {
+    EXPECT_EQ(get_totals(check_ok(std::move(result))), Totals(1000, 1000));
+    --running_count;
+  };
+  bool has_latest_result = false;
+  for (int index = 0; index < 2000; ++index) {
+    ++running_count;
+    const SnapshotTarget target{table_};
+    client_->get_latest_snapshot({&target, 1}, [&](Result<Snapshot> snapshot) {
+      client_->collect_rows(table_, make_totals_plan(), {.snapshot = check_ok(std::move(snapshot))},
+                            check_totals);
+    });
+    get_simulation().run_for(500us);
+    if (index != 400) continue;
+    ++running_count;
+    client_->collect_rows(table_, make_totals_plan(), {}, [&](Result<ScanResult> result) {
+      has_latest_result = true;
+      check_totals(std::move(result));
+    });
+  }
+  EXPECT_TRUE(has_latest_result);
+  wait_until([&] { return running_count == 0; });
+}
+
+TEST_F(ViewTest, keeps_its_constants_in_the_key_if_a_row_of_another_slice_has_an_error) {
+  start_filled_cluster();
+  increment_rows(0, 10);
+  const Expression count = get_column(kCountColumn);
+  ScanPlan plan = make_totals_plan();
+  plan.filter = make_comparison(kEqual, count, int64_t{1});
+  plan.aggregates[1].argument = make_operation(
+      kDivide, count.type,
+      {count,
+       make_operation(kSubtract, count.type, {count, make_constant(count.type, int64_t{2})})});
+  for (int round = 0; round < 20; ++round) {
+    EXPECT_EQ(get_totals(check_ok(collect_rows(plan))), Totals(990, -990));
+    get_simulation().run_for(20ms);
+  }
+  EXPECT_EQ(get_build_count(), 2);
+  EXPECT_GT(get_hit_count(), 0);
+}
+
 TEST_F(ViewTest, builds_its_view_again_after_a_truncation_or_a_split) {
   start_filled_cluster();
   count_misses({1000, 1000});

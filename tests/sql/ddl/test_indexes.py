@@ -5,7 +5,7 @@ import re
 
 import psycopg
 import pytest
-from cluster_control import fetch_page, wait_until
+from cluster_control import sum_server_counter, wait_until
 from sql.write_comparison import fetch_rows, observe_statement
 
 ROW_COUNT = 200_000
@@ -29,17 +29,6 @@ LOOKUPS = [
     "SELECT id, rank() OVER (ORDER BY serial) FROM parcels WHERE code = md5('77')",
 ]
 INDEX_QUERY = "SELECT indexdef FROM pg_indexes WHERE schemaname = current_schema ORDER BY indexname"
-
-
-def sum_server_counter(cluster, name):
-    status = cluster.get_status()
-    pages = [
-        fetch_page(node["http_address"], "/metrics", status["http_password"])[1]
-        for node in status["nodes"]
-        if node["role"] == "tserver"
-    ]
-    pattern = re.compile(rf"^{name}\S* (\S+)", re.MULTILINE)
-    return sum(float(pattern.search(page)[1]) for page in pages)
 
 
 def count_pruned_blocks(cluster):

@@ -1,0 +1,80 @@
+// The two requests of views, with valid and invalid fields.
+#include "common/limits.h"
+#include "exec/expression_builder.h"
+#include "protocol/view_protocol.h"
+#include "scenario/tserver/tserver_fixture.h"
+
+namespace nyala {
+namespace {
+
+class ViewRequestTest : public TabletServerTest {
+ protected:
+  void SetUp() override {
+    start_cluster(2);
+    earlier_timestamp_ = write_keys(0, 100);
+    later_timestamp_ = write_keys(0, 200);
+  }
+
+  /// Returns the error of the call or of its first tablet.
+  std::optional<ErrorCode> find_error(RpcMethod method, const auto& request) {
+    const Result<ScanResponse> response = run_call<ScanResponse>(find_leader(), method, request);
+    if (!response) return response.error().code;
+    if (!response->errors.empty()) return response->errors.front().error.code;
+    EXPECT_EQ(response->covered_tablets, request.scan.tablets);
+    return std::nullopt;
+  }
+
+  Timestamp earlier_timestamp_;
+  Timestamp later_timestamp_;
+};
+
+TEST_F(ViewRequestTest, rejects_invalid_requests_for_changes) {
+  const auto find_error_after = [&](auto modify_request) {
+    ReadChangesRequest request{.scan = make_scan({}, later_timestamp_),
+                               .earlier_timestamp = earlier_timestamp_,
+                               .columns = {kKeyColumn, kTextColumn}};
+    modify_request(request);
+    return find_error(kReadChangesMethod, request);
+  };
+  // This code stands for every failure to read the changes that no retry would avoid.
+  EXPECT_EQ(find_error_after([](auto& request) { request.columns.push_back(kKeyColumn); }),
+            ErrorCode::kLimitExceeded);
+  for (const ColumnId id : {ColumnId{0}, ColumnId{4}, ColumnId{UINT32_MAX}}) {
+    EXPECT_EQ(find_error_after([&](auto& request) { request.columns = {id}; }),
+              ErrorCode::kLimitExceeded);
+  }
+  EXPECT_EQ(find_error_after([](auto& request) { request.columns.resize(kMaxColumnCount + 1); }),
+            ErrorCode::kCorruption);
+  EXPECT_EQ(find_error_after(
+                [](auto& request) { request.earlier_timestamp = request.scan.timestamp + 1; }),
+            ErrorCode::kCorruption);
+  EXPECT_EQ(
+      find_error_after([](auto& request) { request.scan.snapshot_mode = SnapshotMode::kLatest; }),
+      ErrorCode::kCorruption);
+  EXPECT_EQ(find_error_after([](auto& request) { ++request.scan.schema_version; }),
+            ErrorCode::kReplicaLagging);
+  EXPECT_EQ(find_error_after([](auto& request) { request.scan.tablets = {TabletId{999}}; }),
+            ErrorCode::kNotFound);
+  EXPECT_EQ(find_error_after([](auto& request) { request.scan.tablets.clear(); }), std::nullopt);
+  EXPECT_EQ(find_error_after([](auto& request) { request.columns.clear(); }), std::nullopt);
+  EXPECT_EQ(find_error_after([](auto& request) { request.is_reversed = true; }), std::nullopt);
+}
+
+TEST_F(ViewRequestTest, rejects_invalid_requests_for_a_build) {
+  const auto find_build_error = [&](const ScanPlan& plan, uint64_t max_state_bytes = 16 << 20) {
+    return find_error(kBuildViewMethod,
+                      BuildViewRequest{make_scan(plan, later_timestamp_), max_state_bytes});
+  };
+  const Expression text = make_column(kTextColumn);
+  EXPECT_EQ(find_build_error({.projections = {text}, .sort_keys = {{0}}, .limit = 1}),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(find_build_error({.aggregates = {{AggregateKind::kMax, text}}, .is_aggregation = true}),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(find_build_error({.aggregates = {{AggregateKind::kMax}}, .is_aggregation = true}),
+            ErrorCode::kInvalidArgument);
+  EXPECT_EQ(find_build_error(make_totals_plan(), /*max_state_bytes=*/0), ErrorCode::kLimitExceeded);
+  EXPECT_EQ(find_build_error(make_totals_plan()), std::nullopt);
+}
+
+}  // namespace
+}  // namespace nyala
