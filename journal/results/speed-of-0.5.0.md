@@ -155,7 +155,7 @@ One run of 09d3b3f reached the timeout after its 20 s of traffic, and has no rep
 - **`portal` is slower than in the single run of a2c64deb**, which had a p50 of 8.1 s on an uncontended host. The scans use about half as many cores as then.
   The CPU time of the gateways and of the benchmark was not recorded, so the bottleneck is unknown.
 - **658e202c has elections without an injected fault**, in all seven runs at high query rates and in two of `wide`. 09d3b3f has them in one of its five completed runs.
-  They may be transfers by [servers that declare themselves slow](../bugs/open/moving-reads-discard-views.md). The logs were not kept.
+  They may be transfers by [servers that declare themselves slow](../bugs/fixed/queries/moving-reads-discard-views.md). The logs were not kept.
 - In `wide`, 658e202c wrote at least 96% of the offered rows per second, and 09d3b3f 49% to 87%.
 
 ## 71bc6fa4

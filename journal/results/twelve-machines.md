@@ -40,7 +40,7 @@ and the active ones were loaded again. The first and third run had a history win
 | 98dbc3a3 | `portal` 2,000; 30 | About 160, by the servers' counters. Stopped after 150 s, unchecked | | |
 
 **Neither 1,000 dashboard queries nor the portal's rate is sustained.** A server whose tablets stay the same needs 0.7 to 0.9 ms of scan CPU time per dashboard query, which would allow
-over 3,000 a second. But [reads and leaderships keep moving](../bugs/open/moving-reads-discard-views.md), and every query waits for the server that is building its views again.
+over 3,000 a second. But [reads and leaderships keep moving](../bugs/fixed/queries/moving-reads-discard-views.md), and every query waits for the server that is building its views again.
 
 ## After the fix of the server conditions
 

@@ -8,6 +8,7 @@ Reads at the timestamp of a recent write can hold other queries at two a second.
 **Cause.** Admission delays the choice of a snapshot, and measures only short scans. A read that brings its timestamp never asks for it.
 
 **Narrowed.** [Snapshots older than 2 s](../fixed/transactions/old-snapshots-starve-admission.md) no longer count as overload.
+With [permits](../../design/work-permits.md), long scans take neither the threads nor the memory of light reads.
 
 **Fix.** None was built. A queue in front of the executor lets the snapshot age all the same. A second admission for long scans needs their cost before they start,
 and would make a short query wait behind them whenever that estimate is wrong.
