@@ -114,6 +114,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Server identity and old disks](design/server-identity.md)
 - [Several disks in one tablet server](design/several-disks.md)
 - [One shared client per gateway](design/shared-client.md)
+- [Scan coordinators and shared rounds](design/shared-rounds.md)
 - [Views that recover: wide margins and shared builds](design/shared-view-builds.md)
 - [The cost of a short request through the gateway](design/short-requests.md)
 - [The whole-cluster simulator and its checker](design/simulation.md)
@@ -165,7 +166,9 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The main job and its target](results/main-job.md)
 - [The main job on one machine, with 0.2.0](results/one-machine.md)
 - [Review of changed fault tests](results/review-of-fault-tests.md)
+- [Review of takeovers](results/review-of-takeovers.md)
 - [Review of the promises of 0.3.0](results/review-of-the-promises.md)
+- [Review of the read path](results/review-of-the-read-path.md)
 - [Scaling, repair and TLS, with 0.2.0 and 0.3.0](results/scaling.md)
 - [Runs on separate machines](results/separate-machines.md)
 - [Sixty machines](results/sixty-machines.md)
@@ -200,7 +203,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A table serves without a missed range on unknown servers](bugs/open/missed-range-on-unknown-servers.md)
 - [Missed tablets that lose their majority cannot be recovered](bugs/open/missed-tablets-without-majority.md)
-- [Moving reads discard views and clustered copies](bugs/open/moving-reads-discard-views.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
 - [A write through a dropped view stays in the former column after a partial backfill (open)](bugs/open/partial-backfill-hides-write.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
