@@ -13,7 +13,7 @@
 | CVE | Problem | Prevention |
 |---|---|---|
 | 16237 | An upsert reaches a row that a view hides | [The write path checks it](../bugs/fixed/privileges/upsert-through-view-takes-hidden-row.md) |
-| 116327 | `texts::int[] IS NOT NULL` counts as leakproof, and its error shows a hidden value | The argument is wrapped in `COALESCE`, which the planner takes for leaky. No hook lies between inlining and the pushdown into a barrier, so a condition that inlining produces gives 0A000. Marking the `RestrictInfo` would cover only policies. 18.7 also distrusts internal parameters, for which no leak was found |
+| 116327 | `texts::int[] IS NOT NULL` counts as leakproof, and its error shows a hidden value | The argument is wrapped in `COALESCE`, which the planner takes for leaky. No hook lies between inlining and the pushdown into a barrier, so a condition that inlining produces gives 0A000, also if [the planner derives it](../bugs/fixed/privileges/derived-condition-leaks-hidden-row.md). Marking the `RestrictInfo` would cover only policies. 18.7 also distrusts internal parameters, for which no leak was found |
 | 116311 | `DROP OWNED BY CURRENT_USER` removes a restrictive policy | 42501. 18.7 warns and keeps the policy |
 | 120146 | `REASSIGN OWNED` ignores `SET FALSE` and `CREATEDB` | 42501 |
 | 18447 | A SQL function has an output of type `"any"` | 42P13 for new functions |

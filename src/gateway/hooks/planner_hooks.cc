@@ -109,7 +109,7 @@ bool dispatch_column_statistics(PlannerInfo* root, RangeTblEntry* entry, AttrNum
 
 void dispatch_table_paths(PlannerInfo* root, RelOptInfo* table, Index index, RangeTblEntry* entry) {
   previous_hook<set_rel_pathlist_hook>(root, table, index, entry);
-  check_leaky_conditions(root, entry);
+  check_leaky_conditions(root, table, entry);
   // Last, because it removes all other paths.
   plan_table_scan(root, table);
 }

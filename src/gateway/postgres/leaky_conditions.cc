@@ -1,7 +1,10 @@
 #include "gateway/postgres/leaky_conditions.h"
 
 extern "C" {
+#include <optimizer/appendinfo.h>
 #include <optimizer/clauses.h>
+#include <optimizer/optimizer.h>
+#include <optimizer/restrictinfo.h>
 }
 
 namespace nyala {
@@ -65,18 +68,34 @@ bool wrap_leaked_arguments(Node* node, void*) {
   return expression_tree_walker(node, wrap_leaked_arguments, nullptr);
 }
 
-bool has_leaked_argument(Node* node, void* = nullptr) {
+/// Examines each subexpression, because the planner derives conditions from the operands of an OR
+/// or of an equality, without the leaky rest.
+bool has_unmarked_leak(Node* node, void* = nullptr) {
   if (node == nullptr) return false;
-  return find_leaked_argument(node) != nullptr ||
-         expression_tree_walker(node, has_leaked_argument, nullptr);
+  return (find_leaked_argument(node) != nullptr && !contain_leaked_vars(node)) ||
+         expression_tree_walker(node, has_unmarked_leak, nullptr);
 }
 
-/// `node` is a part of a preprocessed join tree, whose conditions are lists of conjuncts.
-bool has_unmarked_leak(Node* node, void* = nullptr) {
-  if (node == nullptr || IsA(node, RangeTblRef)) return false;
-  if (IsA(node, FromExpr) || IsA(node, JoinExpr) || IsA(node, List))
-    return expression_tree_walker(node, has_unmarked_leak, nullptr);
-  return !contain_leaked_vars(node) && has_leaked_argument(node);
+/// Returns the expressions that the conditions of a UNION ALL become in its member `table`.
+Node* translate_conditions(PlannerInfo* root, RelOptInfo* table) {
+  RelOptInfo* parent = table->top_parent;
+  const auto translate_list = [&](List* expressions) {
+    return adjust_appendrel_attrs_multilevel(root, reinterpret_cast<Node*>(expressions), table,
+                                             parent);
+  };
+  List* columns = NIL;
+  List* variables =
+      pull_var_clause(reinterpret_cast<Node*>(root->parse->jointree), PVC_RECURSE_PLACEHOLDERS);
+  foreach_node(Var, variable, variables) {
+    if (variable->varno != static_cast<int>(parent->relid)) continue;
+    Var* column = castNode(Var, copyObjectImpl(variable));
+    column->varnullingrels = nullptr;
+    columns = lappend(columns, column);
+  }
+  // The planner simplifies these again, which can inline a function or remove a leaky one.
+  Node* restrictions = eval_const_expressions(
+      root, translate_list(extract_actual_clauses(parent->baserestrictinfo, false)));
+  return reinterpret_cast<Node*>(lappend(lappend(NIL, translate_list(columns)), restrictions));
 }
 
 }  // namespace
@@ -86,9 +105,12 @@ void mark_leaky_expressions(const PlannerCall& call) {
   if (has_hidden_rows(query, nullptr)) wrap_leaked_arguments(query, nullptr);
 }
 
-void check_leaky_conditions(PlannerInfo* root, const RangeTblEntry* entry) {
-  if (!hides_rows(entry) || !has_unmarked_leak(reinterpret_cast<Node*>(root->parse->jointree)))
+void check_leaky_conditions(PlannerInfo* root, RelOptInfo* table, const RangeTblEntry* entry) {
+  if (!hides_rows(entry)) return;
+  if (!has_unmarked_leak(reinterpret_cast<Node*>(root->parse->jointree)) &&
+      (table->top_parent == nullptr || !has_unmarked_leak(translate_conditions(root, table)))) {
     return;
+  }
   ereport(ERROR, errcode(ERRCODE_FEATURE_NOT_SUPPORTED),
           errmsg("under row security or a security barrier, a cast of an array or a simple CASE "
                  "that is not leakproof cannot be combined with an inlined function"),

@@ -18,6 +18,6 @@ void mark_leaky_expressions(const PlannerCall& call);
 
 /// Rejects the conditions of a query level that the previous function could not see, because they
 /// or their tables stem from an inlined function. Call it for each base relation.
-void check_leaky_conditions(PlannerInfo* root, const RangeTblEntry* entry);
+void check_leaky_conditions(PlannerInfo* root, RelOptInfo* table, const RangeTblEntry* entry);
 
 }  // namespace nyala

@@ -50,6 +50,51 @@ def test_cast_of_an_array_sees_no_hidden_row(restricted_session, relation):
     assert try_statement(restricted_session, inlined_query) == UNSUPPORTED
 
 
+DERIVED_CONDITIONS = [
+    "SELECT 1 FROM (SELECT {cast} a FROM {rows} UNION ALL SELECT NULL) WHERE a NOTNULL",
+    """SELECT 1 FROM (SELECT a FROM (SELECT {cast} a FROM {rows} UNION ALL SELECT NULL)
+                    UNION ALL SELECT NULL) WHERE a NOTNULL""",
+    """SELECT 1 FROM {rows}, generate_series(1, 2) g
+       WHERE ({cast} ISNULL AND g::text ~ 'a') OR (id = 9 AND g::text ~ 'b')""",
+    """SELECT 1 FROM {rows}, generate_series(1, 2) g
+       WHERE ({cast} ISNULL)::int = length(g::text) AND length(g::text) = 1""",
+]
+UNION_WITH_FLAG = "(SELECT note, false AS flag FROM {rows} UNION ALL SELECT NULL, true)"
+SIMPLIFIED_CONDITIONS = [
+    f"""SELECT 1 FROM {UNION_WITH_FLAG}
+        WHERE {function}(CASE WHEN flag THEN to_tsvector(note)::text ELSE note END) ISNULL"""
+    for function in ("parse_numbers", "parse_twice")
+]
+
+
+@pytest.mark.parametrize("relation", ["secured", "barrier"])
+@pytest.mark.parametrize("template", DERIVED_CONDITIONS + SIMPLIFIED_CONDITIONS)
+def test_derived_condition_sees_no_hidden_row(restricted_session, relation, template):
+    restricted_session.execute(f"""
+        CREATE FUNCTION list_rows() RETURNS SETOF {relation} LANGUAGE sql STABLE
+            AS 'TABLE {relation}';
+        CREATE FUNCTION parse_twice(note text) RETURNS int[] LANGUAGE sql IMMUTABLE
+            AS 'SELECT ARRAY[note, note]::text[]::int[]'""")
+    cast = "ARRAY[note]::text[]::int[]"
+    for query in (
+        template.format(cast="parse_numbers(note)", rows=relation),
+        template.format(cast=cast, rows="list_rows()"),
+    ):
+        assert try_statement(restricted_session, query) == UNSUPPORTED, query
+    if template in DERIVED_CONDITIONS:
+        query = template.format(cast=cast, rows=relation)
+        assert try_statement(restricted_session, query) in ([], [(1,)])
+
+
+@pytest.mark.parametrize("relation", ["secured", "barrier"])
+def test_inlined_cast_outside_the_conditions_is_supported(restricted_session, relation):
+    query = f"""SELECT a FROM generate_series(1, 2) g
+        LEFT JOIN (SELECT id + 0 id, parse_numbers(note) a FROM {relation}
+                   UNION ALL SELECT 0, NULL) ON id = g
+        WHERE coalesce(id, 0) < g + 1 ORDER BY g"""
+    assert try_statement(restricted_session, query) == [([7],), (None,)]
+
+
 def test_role_cannot_remove_itself_from_a_policy(restricted_session):
     assert try_statement(restricted_session, "DROP OWNED BY CURRENT_USER") == DENIED
     assert try_statement(restricted_session, "SELECT id FROM secured") == [(1,)]
