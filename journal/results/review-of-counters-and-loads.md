@@ -26,6 +26,10 @@ No error was found.
 | DDL on another gateway during the statement | A changed type gave 40001, a dropped column 42703, and a new constraint 23514, each without an effect. A truncation and a split gave the right row |
 
 **The changed fault test is as strict as before.** `commits_of_the_same_rows_time_out_behind_a_lossy_link` keeps its link, its timeout and its 100 commits, and its condition restores the locks that it is about.
+Plain increments pass that schedule, which `commits_increments_of_the_same_rows_behind_a_lossy_link` now asserts.
+
+**Three other tests had stopped testing locks,** because their increments now commute: `a_long_queue_for_the_same_rows_does_not_time_out`, `contended_commits_wait_for_at_most_one_rerouting_per_client` and
+`serializes_contended_increments_with_native_writes`. They now use `make_locking_increments`, and pass with unchanged limits. SQL and process tests that create contention with increments were not searched for.
 
 ## Bulk writer
 

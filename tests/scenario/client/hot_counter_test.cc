@@ -37,6 +37,16 @@ TEST_F(HotCounterTest, commits_increments_of_the_same_rows_without_a_retry) {
   EXPECT_EQ(check_ok(read_counts()), expected);
 }
 
+// The schedule of KnownBugTest.commits_of_the_same_rows_time_out_behind_a_lossy_link.
+TEST_F(HotCounterTest, commits_increments_of_the_same_rows_behind_a_lossy_link) {
+  client_options_.default_timeout = 2s;
+  start_cluster();
+  get_simulation().set_send_delay("client", 30ms, 0.3);
+  for (const auto& result : commit_concurrently(std::vector(100, make_increments(0, 30))))
+    ASSERT_FALSE(result.value().rejected_row);
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, 100));
+}
+
 TEST_F(HotCounterTest, rejects_exactly_the_increments_that_overflow) {
   start_cluster();
   WriteBatch large_increment = make_increments(5, 6);

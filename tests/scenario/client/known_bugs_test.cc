@@ -1,6 +1,7 @@
 // Open bugs that need an exact schedule. Each test fails once its bug is fixed.
 #include <gtest/gtest-spi.h>
 
+#include "scenario/client/locking_increments.h"
 #include "scenario/client/traffic_fixture.h"
 
 namespace nyala {
@@ -44,10 +45,7 @@ TEST_F(KnownBugTest, commits_of_the_same_rows_time_out_behind_a_lossy_link) {
   std::vector<std::optional<ErrorCode>> errors;
   while (transactions.size() < kCommitCount) {
     Transaction& transaction = *transactions.emplace_back(client_->create_transaction());
-    // A condition that always holds, but keeps the increments from commuting.
-    WriteBatch batch = make_increments(0, 30);
-    batch.spec.unchanged_since = kMaxTimestamp;
-    check_ok(transaction.add_writes(table_, batch));
+    check_ok(transaction.add_writes(table_, make_locking_increments(0, 30)));
     transaction.commit_writes({.timeout = 2s}, [&](const Result<CommitResult>& result) {
       errors.push_back(get_error_code(result));
     });

@@ -5,6 +5,7 @@
 
 #include "protocol/master_conversion.h"
 #include "scenario/client/client_fixture.h"
+#include "scenario/client/locking_increments.h"
 
 namespace nyala {
 namespace {
@@ -101,7 +102,7 @@ TEST_F(ReroutingTest, contended_commits_wait_for_at_most_one_rerouting_per_clien
   for (int64_t index = 0; index < kClientCount; ++index, get_simulation().run_for(900ms)) {
     Client& client = clients.emplace_back(*environment_, client_options_);
     Transaction& transaction = *transactions.emplace_back(client.create_transaction());
-    check_ok(transaction.add_writes(table_, make_increments(0, kKeyCount)));
+    check_ok(transaction.add_writes(table_, make_locking_increments(0, kKeyCount)));
     transaction.commit_writes(
         {}, [&](const Result<CommitResult>& result) { errors.push_back(get_error_code(result)); });
   }

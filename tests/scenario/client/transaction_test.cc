@@ -5,6 +5,7 @@
 #include "protocol/master_conversion.h"
 #include "protocol/transaction_protocol.h"
 #include "scenario/client/client_fixture.h"
+#include "scenario/client/locking_increments.h"
 
 namespace nyala {
 namespace {
@@ -141,24 +142,27 @@ TEST_F(TransactionTest, never_repeats_unchecked_upserts_of_the_same_keys) {
 
 TEST_F(TransactionTest, serializes_contended_increments_with_native_writes) {
   start_cluster();
-  for (int index = 0; index < 20; ++index) start_commit(make_increments(0, 30));
-  for (int index = 0; index < 20; ++index) increment_rows(0, 30);
-  for (const Committer& committer : committers_) {
-    wait_until([&] { return committer.result.has_value(); });
-    EXPECT_TRUE(*committer.result);
+  for (const WriteBatch& batch : {make_locking_increments(0, 30), make_increments(0, 30)}) {
+    for (int index = 0; index < 20; ++index) start_commit(batch);
+    for (int index = 0; index < 20; ++index) increment_rows(0, 30);
+    for (const Committer& committer : committers_) {
+      wait_until([&] { return committer.result.has_value(); });
+      EXPECT_TRUE(*committer.result);
+    }
   }
-  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, 40));
+  EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, 80));
 }
 
 TEST_F(TransactionTest, a_long_queue_for_the_same_rows_does_not_time_out) {
   constexpr int kCommitCount = 200;
   start_cluster();
   for (int index = 0; index < kCommitCount; ++index)
-    start_commit(make_increments(0, 30), {.timeout = 5s}, {kInserted, kUpdated});
+    start_commit(make_locking_increments(0, 30), {.timeout = 5s}, {kInserted, kUpdated});
   for (const Committer& committer : committers_) {
     wait_until([&] { return committer.result.has_value(); });
     ASSERT_TRUE(*committer.result);
   }
+  EXPECT_GT(committers_.back().client->get_statistics().commit_retry_count, 0);
   EXPECT_EQ(check_ok(read_counts()), make_counts(0, 30, kCommitCount));
 }
 
