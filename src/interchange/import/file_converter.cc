@@ -14,6 +14,7 @@
 #include "common/data/hidden_key.h"
 #include "interchange/arrow/write_splitting.h"
 #include "interchange/import/change_labels.h"
+#include "interchange/import/path_partitions.h"
 #include "interchange/text/number_text.h"
 #include "interchange/text/text_conversion.h"
 
@@ -210,7 +211,7 @@ Result<void> FileConverter::detect_formats(const InputFile& file) {
                          detector.find_date_order().value_or(DateOrder::kUnknown)),
                      .time_zone = options_.time_zone,
                      .rounds_timestamps = !schema_.is_key_column(id)};
-    if (file.format != FileFormat::kCsv) continue;
+    if (file.format != FileFormat::kCsv || is_partition_field(file, source.field_index)) continue;
     source.format.number_style =
         options_.number_style.value_or(detector.choose_number_style(file.delimiter));
   }

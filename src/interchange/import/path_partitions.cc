@@ -45,6 +45,10 @@ std::vector<PathPartition> list_path_partitions(const std::string& path) {
   }
 }
 
+bool is_partition_field(const InputFile& file, int64_t field_index) {
+  return field_index >= file.fields->num_fields() - file.partition_field_count;
+}
+
 void add_partition_fields(InputFile& file, std::vector<PathPartition> partitions) {
   arrow::FieldVector fields = file.fields->fields();
   std::erase_if(partitions, [&](const PathPartition& partition) {

@@ -17,5 +17,6 @@ std::vector<PathPartition> list_path_partitions(const std::string& path);
 
 /// Appends a text field with a constant value for each of `partitions` that `file` lacks.
 void add_partition_fields(InputFile& file, std::vector<PathPartition> partitions);
+bool is_partition_field(const InputFile& file, int64_t field_index);
 
 }  // namespace nyala

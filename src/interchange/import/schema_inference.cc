@@ -6,6 +6,7 @@
 
 #include "interchange/arrow/arrow_text.h"
 #include "interchange/import/change_labels.h"
+#include "interchange/import/path_partitions.h"
 #include "interchange/import/type_evidence.h"
 
 namespace nyala {
@@ -44,10 +45,6 @@ struct InferredColumn {
 bool has_nanosecond_unit(const arrow::DataType& type) {
   const auto* timestamp = dynamic_cast<const arrow::TimestampType*>(&type);
   return timestamp != nullptr && timestamp->unit() == arrow::TimeUnit::NANO;
-}
-
-bool is_partition_field(const InputFile& file, int64_t field_index) {
-  return field_index >= file.fields->num_fields() - file.partition_field_count;
 }
 
 TextConventions get_conventions(const InputFile& file, int field_index,

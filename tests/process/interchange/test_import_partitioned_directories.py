@@ -52,3 +52,13 @@ def test_invalid_value_is_rejected_unless_the_path_is_ignored(cluster, connectio
     assert_rejected(cluster, ["import", table, path], '"shop"', '"north"')
     cluster.run_command("import", table, path, "--ignore-path-partitions")
     assert read_rows(connection, table) == ["(1,)"]
+
+
+@pytest.mark.parametrize("options", [[], ["--decimal-separator=comma"]])
+@pytest.mark.parametrize("type_name", ["float8", "numeric", None])
+def test_number_in_a_path_has_a_decimal_point(cluster, connection, tmp_path, options, type_name):
+    columns = f"id int, weight float8, rate {type_name}"
+    table = create_table(connection, columns) if type_name else make_table_name()
+    path = write_partition(tmp_path, "rate=1.125/rows.csv", "id;weight\n1;2,5\n")
+    cluster.run_command("import", "--create", table, path, *options)
+    assert read_rows(connection, table) == ["(1,2.5,1.125)"]
