@@ -6,7 +6,8 @@
 **Invariant.** Each command that succeeds leaves one copy of the rows. A record has one owner, and a command succeeds only if it still is the owner when it marks the record as finished.
 
 That removes the earlier objection that a dead import cannot be told from a slow one. A wrong guess merges two runs, but the slow one then fails and says so.
-So the renewal, every second, and the 5 s for which a new run watches it decide no answer. They only let intended imports overlap. A run that ends with an error releases its record, and its repetition does not wait.
+The opposite mistake [would duplicate rows](../bugs/fixed/import-export/delayed-renewal-duplicates-imported-rows.md), so an owner counts as running only if it has received an acknowledgment since the new run began to watch it.
+The renewal, every second, and the 5 s for which a new run watches it therefore decide no answer. They only let intended imports overlap. A run that ends with an error releases its record, and its repetition does not wait.
 
 | Decision | Rejected | Reason |
 |---|---|---|

@@ -14,7 +14,8 @@ class TcpProxy:
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         self.is_blocked = False
-        # Gets each chunk from the target before it is forwarded.
+        # These get each chunk to and from the target before it is forwarded.
+        self.on_request = lambda data: None
         self.on_response = lambda data: None
         self._is_closed = False
         threading.Thread(target=self._accept_connections, daemon=True).start()
@@ -46,8 +47,7 @@ class TcpProxy:
                         data = source.recv(1 << 16)
                         if not data:
                             return
-                        if source is server:
-                            self.on_response(data)
+                        (self.on_response if source is server else self.on_request)(data)
                         peers[source].sendall(data)
         except OSError:
             return

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -21,8 +22,11 @@ using namespace std::chrono_literals;
 
 constexpr auto kRenewalInterval = 1s;
 constexpr auto kPollInterval = 250ms;
-/// An owner counts as dead if its record is unchanged in this many polls.
+/// An owner counts as dead unless it proves within this many polls that it is running.
 constexpr int kPollCount = 20;
+/// The bits of a revision's sequence number above these are its *round*. An owner starts a round
+/// only after the masters have acknowledged an update of the previous one.
+constexpr int kRoundShift = 32;
 /// The hash of a file depends on it.
 constexpr size_t kHashedBlockBytes = 1 << 20;
 
@@ -57,25 +61,34 @@ struct OwnerStates {
 };
 
 Result<OwnerStates> observe_owners(BlockingClient& client, const pb::ImportId& import_id) {
-  std::set<std::string> first_revisions;
-  for (int poll_count = 0;; ++poll_count) {
+  struct Observation {
+    int poll_index = 0;
+    uint64_t round = 0;
+  };
+  // By owner ID.
+  std::map<uint64_t, Observation> first_observations;
+  for (int poll_index = 0;; ++poll_index) {
     ASSIGN_OR_RETURN(const pb::ImportRecordList list,
                      call_master(client, kListImportRecordsMethod, import_id,
                                  client.get_options().client.default_timeout));
     OwnerStates states;
     bool is_decided = true;
     for (const pb::ImportRecord& record : list.records()) {
-      const std::string revision = record.revision().SerializeAsString();
-      if (poll_count == 0) first_revisions.insert(revision);
-      if (!record.is_released() && !first_revisions.contains(revision)) {
+      const uint64_t round = record.revision().sequence() >> kRoundShift;
+      const Observation& first =
+          first_observations.try_emplace(record.revision().owner_id(), poll_index, round)
+              .first->second;
+      // The next round may be a delayed update of a dead owner. The one after it follows an
+      // acknowledgment that is later than the first observation.
+      if (!record.is_released() && round >= first.round + 2) {
         states.has_running_writer |= record.written_table_id() != 0;
         continue;
       }
-      is_decided &= record.is_released();
+      is_decided &= record.is_released() || poll_index >= first.poll_index + kPollCount;
       if (!states.abandoned_record || record.written_table_id() != 0)
         states.abandoned_record = record;
     }
-    if (is_decided || poll_count == kPollCount) return states;
+    if (is_decided) return states;
     std::this_thread::sleep_for(kPollInterval);
   }
 }
@@ -133,11 +146,14 @@ class ClusterImportRecord final : public ImportRecord {
       const absl::MutexLock lock(mutex_);
       pb::ImportRecord& record = *request_.mutable_record();
       change_record(record);
-      record.mutable_revision()->set_sequence(record.revision().sequence() + 1);
+      record.mutable_revision()->set_sequence(next_sequence_++);
       request = request_;
     }
     RETURN_IF_ERROR(call_master(client, kUpdateImportRecordMethod, request,
                                 client.get_options().client.default_timeout));
+    const uint64_t round = request.record().revision().sequence() >> kRoundShift;
+    const absl::MutexLock lock(mutex_);
+    next_sequence_ = std::max(next_sequence_, (round + 1) << kRoundShift);
     return {};
   }
 
@@ -163,6 +179,7 @@ class ClusterImportRecord final : public ImportRecord {
   BlockingClient& client_;
   absl::Mutex mutex_;
   pb::UpdateImportRecordRequest request_ ABSL_GUARDED_BY(mutex_);
+  uint64_t next_sequence_ ABSL_GUARDED_BY(mutex_) = 1;
   absl::Notification stop_notification_;
   /// Last, so that it is joined first.
   std::jthread renewal_thread_;

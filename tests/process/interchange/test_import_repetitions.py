@@ -4,12 +4,15 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import contextmanager
+import threading
+import time
+from contextlib import closing, contextmanager
 
 import pandas as pd
 import pytest
 from cluster_control import BUILD_DIRECTORY
 from process.interchange.table_helpers import assert_rejected, create_table
+from sql.tcp_proxy import TcpProxy
 
 ROW_COUNT = 1_000_000
 REPETITION_NOTICE = "repeats an unfinished import"
@@ -20,6 +23,7 @@ class Import:
 
     def __init__(self, cluster, connection, directory, extension="csv"):
         self.cluster, self.connection = cluster, connection
+        self.cluster_flags = ["--dir", cluster.directory]
         self.table = create_table(connection, "id int")
         self.paths = [directory / machine / f"rows.{extension}" for machine in ("first", "second")]
         for path in self.paths:
@@ -35,7 +39,7 @@ class Import:
         path = self.paths[machine]
         command = [BUILD_DIRECTORY / "bin" / "nyala", "import", self.table, path, *options]
         return subprocess.Popen(
-            [*command, "--dir", self.cluster.directory],
+            [*command, *self.cluster_flags],
             env={**os.environ, "XDG_STATE_HOME": str(path.parent)},
             stderr=subprocess.PIPE,
             text=True,
@@ -135,4 +139,26 @@ def test_record_survives_a_restart(create_cluster, tmp_path):
     cluster.start_cluster()
     rows_import.connection = cluster.open_connection()
     cluster.run_command(*rows_import.get_arguments())
+    assert rows_import.count_rows() == ROW_COUNT
+
+
+@pytest.mark.slow
+def test_delayed_renewal_of_a_killed_run_adds_no_rows(create_cluster, tmp_path):
+    cluster = create_cluster(masters=1, tservers=1)
+    rows_import = Import(cluster, cluster.open_connection(), tmp_path)
+    delay_end = threading.Event()
+    with closing(TcpProxy(cluster.get_node("master-0")["address"])) as proxy:
+        credentials = cluster.get_status()["credentials_directory"]
+        rows_import.cluster_flags = ["--masters", proxy.address, "--credentials", credentials]
+        with rows_import.suspend_unfinished_run() as process:
+            # The run renews its record every second, and cannot finish.
+            cluster.pause_nodes("tserver-0")
+            process.send_signal(signal.SIGCONT)
+            time.sleep(2.5)
+            proxy.on_request = lambda data: delay_end.wait(60)
+            time.sleep(1.2)
+        cluster.resume_nodes("tserver-0")
+        # The repetition watches the record for 5 s.
+        threading.Timer(3, delay_end.set).start()
+        cluster.run_command(*rows_import.get_arguments("--atomic"))
     assert rows_import.count_rows() == ROW_COUNT
