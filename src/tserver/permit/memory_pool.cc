@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "common/check.h"
+
 namespace nyala {
 
 void MemoryPool::drop_reservations() {
@@ -104,6 +106,7 @@ void MemoryPool::update_holder(Holder& holder, Account account, size_t used_byte
 Result<bool> MemoryPool::reserve_bytes(Holder& holder, Reservation reservation) {
   if (reservation.size_bytes > limit_bytes_ / 8) reservation.account = Account::kHeavy;
   Lock lock(mutex_);
+  NYALA_CHECK(holder.granted_bytes_ == 0, "granted_bytes={}", holder.granted_bytes_);
   std::multimap<MonotonicTime, Waiter>& waiters = get_state(reservation.account).waiters;
   const bool is_first = waiters.empty() || reservation.start_time < waiters.begin()->first;
   if (is_first && try_grant(holder, reservation)) {

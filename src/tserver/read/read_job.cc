@@ -89,10 +89,19 @@ bool ReadJob::reserve_added_worker() {
 }
 
 bool ReadJob::add_worker(std::unique_ptr<ReadWorker> worker) {
+  if (defers_added_workers_) {
+    deferred_workers_.push_back(std::move(worker));
+    return true;
+  }
   if (!reserve_added_worker()) return false;
   ++worker_count_;
   submit_worker(make_worker_state(std::move(worker)));
   return true;
+}
+
+void ReadJob::start_deferred_workers() {
+  defers_added_workers_ = false;
+  for (auto& worker : std::exchange(deferred_workers_, {})) add_worker(std::move(worker));
 }
 
 void ReadJob::release_response() {
@@ -256,6 +265,7 @@ Result<bool> ReadJob::reserve_memory(WorkerState& state) {
       permit_->reserve_memory(get_worker_bytes(), [self = shared_from_this()] {
         self->queue_wait_ = self->get_elapsed_time();
         self->permit_->add_bytes(self->get_worker_bytes());
+        self->start_deferred_workers();
         self->submit_worker(std::move(self->waiting_worker_));
       });
   if (is_reserved && !*is_reserved) return false;
@@ -264,6 +274,7 @@ Result<bool> ReadJob::reserve_memory(WorkerState& state) {
   permit_->add_bytes(get_worker_bytes());
   // An earlier reservation of the permit may not cover the worker.
   if (plan_bytes_ != 0 || !owns_permit_) RETURN_IF_ERROR(permit_->check_memory());
+  start_deferred_workers();
   return true;
 }
 
@@ -382,6 +393,7 @@ Result<std::string> ReadJob::encode_scan_response(ScanResponse response) const {
 }
 
 void ReadJob::finish_job() {
+  deferred_workers_.clear();
   Outcome outcome{.response = error_ ? std::unexpected(*std::move(error_)) : encode_response(),
                   .damaged_tablet = damaged_tablet_,
                   .cpu_time = get_cpu_time(),

@@ -173,7 +173,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
 
   // These are thread-safe, and require that prepare_job or a worker's step is running.
   /// Drops `worker` and returns false if no memory is spare, so the other workers must be able to
-  /// do its work.
+  /// do its work. During prepare_job it returns true, and decides after the job's reservation.
   bool add_worker(std::unique_ptr<ReadWorker> worker);
   /// Delays encode_response until release_response, which needs no running step.
   void defer_response() { ++worker_count_; }
@@ -227,6 +227,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   Result<bool> reserve_memory(WorkerState& state);
   /// Takes over the reservation of a finished worker, or makes one of spare memory.
   bool reserve_added_worker();
+  void start_deferred_workers();
   WorkerState make_worker_state(std::unique_ptr<ReadWorker> worker) const;
   size_t get_worker_bytes() const;
   void account_memory(WorkerState& state);
@@ -244,6 +245,9 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   OutcomeCallback on_done_;
   /// The first worker, while it waits for its reservation.
   WorkerState waiting_worker_;
+  /// Added workers take no memory before that reservation, since a permit must wait without any.
+  bool defers_added_workers_ = !input_.runs_on_event_loop;
+  std::vector<std::unique_ptr<ReadWorker>> deferred_workers_;
 
   std::atomic<size_t> worker_count_ = 0;
   /// The reservations of finished workers that no other worker has taken over.

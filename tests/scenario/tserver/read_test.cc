@@ -244,6 +244,13 @@ TEST_F(ReadTest, has_checksums_that_differ_between_snapshots) {
   EXPECT_NE(first.checksum, second.checksum);
 }
 
+// With 8 threads, a checksum of 4 tablets adds 3 workers before it has its reservation.
+TEST_F(ReadTest, computes_checksums_with_several_workers) {
+  options_.simulation.executor_thread_count = 8;
+  start_cluster(4);
+  EXPECT_TRUE(wait_until_replicas_agree(write_keys(0, 1000)));
+}
+
 TEST_F(ReadTest, frees_the_history_of_an_idle_tablet_and_then_rejects_old_snapshots) {
   start_cluster(1, 5s);
   const Timestamp old_timestamp = write_keys(0, 100);
