@@ -41,3 +41,6 @@ The queue first rejected nothing, so past the capacity latency grew until the cl
 - Logins and exits take no slot. The 5,000 logins took 27 s. When those sessions all disconnected, the last statements took up to 11 s, and none failed.
   The exits' CPU time is the likely cause, which was not profiled. No test shows it: the effect is only a latency on saturated CPUs, and the simulator has no gateway.
 - Statements that each take more than 0.5 s are not limited.
+- **Overload was not measured on an idle machine.** One run offered 12,000 queries/s on 900 connections to a gateway on 2 CPUs that other work also used. It completed 1,470/s and rejected 1,630/s,
+  after 40 ms at p50 and 201 ms at p99. The rest queued in the client for seconds: with 512 statements running on saturated CPUs, the rejections waited for a CPU too.
+  A limit that follows the gateway's CPU use would probably help. So would rejecting on arrival before the slots are full.
