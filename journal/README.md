@@ -165,7 +165,9 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Runs that last minutes](results/long-run.md)
 - [The main job and its target](results/main-job.md)
 - [The main job on one machine, with 0.2.0](results/one-machine.md)
+- [Review of shared counters, the bulk writer and upserts through views](results/review-of-counters-and-loads.md)
 - [Review of changed fault tests](results/review-of-fault-tests.md)
+- [Review of row numbers in indexes, provisional tombstones, kernels, the upgrade barrier and imports](results/review-of-indexes-and-tombstones.md)
 - [Review of takeovers](results/review-of-takeovers.md)
 - [Review of the promises of 0.3.0](results/review-of-the-promises.md)
 - [Review of the read path](results/review-of-the-read-path.md)
@@ -192,6 +194,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
+- [Steps in the heavy queue can wait long (open)](bugs/open/heavy-steps-delay-other-work.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)
@@ -219,6 +222,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [An error that only Nyala raises undoes a backward `setval` (open)](bugs/open/unsupported-statement-undoes-backward-setval.md)
 - [Some simulator seeds end with an error that their faults do not excuse](bugs/open/untraced-errors-in-seeds.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)
+- [A copy with a version column omits a restored row](bugs/open/versioned-copy-omits-restored-row.md)
 - [A write ignores another block's upsert that has returned](bugs/open/write-ignores-returned-upsert.md)
 - [A write with a short timeout fails across a broken link and a truncation (open)](bugs/open/write-times-out-across-broken-link-and-truncate.md)
 - [A write with a short timeout fails while its tablet moves across a broken link (open)](bugs/open/write-times-out-during-moves.md)
