@@ -313,29 +313,44 @@ uint64_t get_setting(const char* variable, uint64_t default_value) {
   return text == nullptr ? default_value : std::strtoull(text, nullptr, 10);
 }
 
-/// Returns the sum of FaultScenario::count_takeovers.
-double run_seeds(bool has_takeovers) {
-  double takeover_count = 0;
-  const uint64_t first_seed = get_setting("NYALA_FIRST_SEED", 1);
-  const uint64_t end_seed = first_seed + get_setting("NYALA_SEED_COUNT", 60);
-  for (uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("replay with NYALA_FIRST_SEED={} NYALA_SEED_COUNT=1", seed));
-    FaultScenario scenario(seed, has_takeovers);
-    scenario.run_scenario();
-    takeover_count += scenario.count_takeovers();
-  }
-  return takeover_count;
-}
+/// One process needs minutes for all seeds under AddressSanitizer.
+constexpr uint64_t kShardCount = 4;
 
-TEST(RandomFaults, keep_logs_snapshots_and_acknowledged_writes_correct) {
+/// The parameter is the index of a shard of the seeds.
+class RandomFaultsTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  void SetUp() override {
+    if (GetParam() >= seed_count_) GTEST_SKIP() << "the shard has no seed";
+  }
+
+  /// Returns the sum of FaultScenario::count_takeovers.
+  double run_seeds(bool has_takeovers) const {
+    double takeover_count = 0;
+    for (uint64_t index = GetParam(); index < seed_count_ && !HasFailure(); index += kShardCount) {
+      const uint64_t seed = first_seed_ + index;
+      SCOPED_TRACE(fmt::format("replay with NYALA_FIRST_SEED={} NYALA_SEED_COUNT=1", seed));
+      FaultScenario scenario(seed, has_takeovers);
+      scenario.run_scenario();
+      takeover_count += scenario.count_takeovers();
+    }
+    return takeover_count;
+  }
+
+  const uint64_t first_seed_ = get_setting("NYALA_FIRST_SEED", 1);
+  const uint64_t seed_count_ = get_setting("NYALA_SEED_COUNT", 60);
+};
+
+TEST_P(RandomFaultsTest, keep_logs_snapshots_and_acknowledged_writes_correct) {
   EXPECT_EQ(run_seeds(/*has_takeovers=*/false), 0);
 }
 
-TEST(RandomFaults, keep_the_same_promises_with_frequent_takeovers) {
+TEST_P(RandomFaultsTest, keep_the_same_promises_with_frequent_takeovers) {
   const double takeover_count = run_seeds(/*has_takeovers=*/true);
   RecordProperty("takeover_count", static_cast<int>(takeover_count));
   EXPECT_GT(takeover_count, 0);
 }
+
+INSTANTIATE_TEST_SUITE_P(Shards, RandomFaultsTest, testing::Range<uint64_t>(0, kShardCount));
 
 TEST(RandomFaults, give_the_same_trace_for_the_same_seed) {
   EXPECT_EQ(FaultScenario(7).run_scenario(), FaultScenario(7).run_scenario());
