@@ -7,8 +7,10 @@
 namespace nyala {
 namespace {
 
-/// Beyond these, building the views again costs about as much as their changes.
-constexpr uint64_t kMaxCost = 256 << 10;
+/// Beyond these, building the views again costs about as much as their changes. The cost allows
+/// for the pages that the first writes after a start or a leader's move find absent.
+constexpr uint64_t kMaxRowCount = 256 << 10;
+constexpr uint64_t kMaxCost = 16 << 20;
 constexpr size_t kMaxChangeBytes = 32 << 20;
 /// A step ends after the tablet that exceeds this cost, which takes about a millisecond.
 constexpr uint64_t kStepCost = 1024;
@@ -101,6 +103,10 @@ Result<void> ChangeJob::read_target(const ReadTarget& target) {
       target.store->read_changes(version, timestamps.first, timestamps.second, changes_);
   if (!result && result.error().code == ErrorCode::kSchemaMismatch) {
     RETURN_IF_ERROR(check_schema_version(target, target.store->get_schema()->version, version));
+  }
+  if (std::max(changes_.added_rows.row_count, changes_.removed_rows.row_count) > kMaxRowCount) {
+    return make_error(ErrorCode::kLimitExceeded, "the changes exceed max_row_count={}",
+                      kMaxRowCount);
   }
   return result;
 }
