@@ -26,10 +26,18 @@ void Scheduler::resume_time() {
 
 void Scheduler::schedule_tick() {
   if (tick_timer_ || tickers_.empty()) return;
-  tick_timer_ = loop_.start_timer(tick_interval_, [this] {
-    tick_timer_ = {};
-    run_tick();
-  });
+  tick_timer_ =
+      loop_.start_timer(is_tick_requested_ ? kRequestedTickDelay : tick_interval_, [this] {
+        tick_timer_ = {};
+        is_tick_requested_ = false;
+        run_tick();
+      });
+}
+
+void Scheduler::request_tick() {
+  if (tickers_.empty() || std::exchange(is_tick_requested_, true)) return;
+  if (tick_timer_) loop_.cancel_timer(std::exchange(tick_timer_, {}));
+  schedule_tick();
 }
 
 void Scheduler::run_tick() {

@@ -35,14 +35,17 @@ class Scheduler {
   void enable_adaptive_ticks() { has_adaptive_ticks_ = true; }
   bool has_adaptive_ticks() const { return has_adaptive_ticks_; }
   Duration get_tick_interval() const { return tick_interval_; }
-  /// Calls all tickers. Besides the timer, it serves a change that their requests must follow at
-  /// once. It must not be called from a ticker.
-  void run_tick();
+  /// Advances the next tick, for a change that requests must follow at once. The changes of
+  /// kRequestedTickDelay share it.
+  void request_tick();
 
  private:
   friend class Ticker;
 
+  static constexpr Duration kRequestedTickDelay = std::chrono::microseconds(250);
+
   void schedule_tick();
+  void run_tick();
   void record_latency(Duration latency);
 
   EventLoop& loop_;
@@ -51,6 +54,7 @@ class Scheduler {
   std::map<uint64_t, Ticker*> tickers_;
   uint64_t last_ticker_id_ = 0;
   TimerId tick_timer_;
+  bool is_tick_requested_ = false;
   bool has_adaptive_ticks_ = false;
   Duration tick_interval_ = kTickInterval;
 };

@@ -26,6 +26,9 @@ constexpr size_t kLargeResponseBytes = 16 << 10;
 constexpr size_t kMaxLargeReissueCount = 2;
 /// After this silence a server's calls are reissued whatever their size.
 constexpr Duration kLongIdleDuration = 5s;
+/// An older call has done more work than a short stall costs. It waits until its server is
+/// unresponsive.
+constexpr Duration kMaxAbandonedCallAge = 150ms;
 
 }  // namespace
 
@@ -316,10 +319,13 @@ void FanOut::schedule_retry(uint32_t position, Duration delay) {
 }
 
 Result<void> FanOut::leave_silent_servers() {
-  if (options_.routing == Routing::kFixedServer) return {};
+  if (options_.routing == Routing::kFixedServer || has_large_response_) return {};
+  const MonotonicTime now = context_.scheduler.get_time();
   std::vector<uint32_t> positions;
   for (const auto& [call_id, call] : calls_) {
-    if (!context_.servers.is_silent(*call.server)) continue;
+    if (now - call.start_time > kMaxAbandonedCallAge || !context_.servers.is_silent(*call.server)) {
+      continue;
+    }
     for (const uint32_t position : call.positions) {
       TabletProgress& progress = progress_[position];
       const RemoteTablet& tablet = *tablets_.tablets[position];

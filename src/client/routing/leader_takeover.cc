@@ -23,7 +23,7 @@ void Router::handle_silence(RemoteServer& leader) {
     }
   }
   // The calls that the server has got as a follower move at once.
-  scheduler_.run_tick();
+  scheduler_.request_tick();
 }
 
 void Router::request_takeover(RemoteServer& leader, RemoteServer& follower,
@@ -38,8 +38,8 @@ void Router::request_takeover(RemoteServer& leader, RemoteServer& follower,
     if (!response) return;
     for (const auto& [tablet, address] : std::views::zip(tablets, response->leader_addresses)) {
       if (tablet->leader == &leader) observe_leader(*tablet, address);
+      if (tablet->leader != &leader) scheduler_.request_tick();
     }
-    scheduler_.run_tick();
   };
   servers_.send_call(follower, kTakeoverMethod, request.encode_request(),
                      lifetime_.guard_callback(std::move(on_response)));

@@ -18,6 +18,7 @@ constexpr Duration kInitialLatency = 25ms;
 constexpr Duration kMaxReportInterval = 1s;
 /// Servers whose deadlines are closer share a check.
 constexpr Duration kMinCheckInterval = 500us;
+constexpr Duration kMaxLoopDelay = 50ms;
 constexpr uint64_t kSamplesPerUpdate = 8;
 
 auto find_method(auto& pending_calls, RpcMethod method) {
@@ -100,7 +101,7 @@ Duration SilenceDetector::get_ping_timeout() const {
   for (const LatencyWindow& window : latencies_ | std::views::values) {
     round_trip = std::min(round_trip, window.get_percentile());
   }
-  return std::max(round_trip * 5 / 4, kMinPingTimeout);
+  return std::max(round_trip * 5 / 4, kMinPingTimeout) + 2 * loop_delay_;
 }
 
 MonotonicTime SilenceDetector::find_deadline(const ServerState& server) const {
@@ -132,6 +133,8 @@ void SilenceDetector::schedule_check(MonotonicTime deadline) {
 
 void SilenceDetector::check_servers() {
   const MonotonicTime now = scheduler_.get_time();
+  // Otherwise a busy client would find all servers silent, and its reports would keep it busy.
+  loop_delay_ = std::clamp(now - timer_.get_deadline(), loop_delay_ / 8 * 7, kMaxLoopDelay);
   for (size_t index = 0; index < servers_.size(); ++index) {
     ServerState& server = servers_[index];
     if (find_deadline(server) <= now) {

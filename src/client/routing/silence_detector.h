@@ -90,6 +90,8 @@ class SilenceDetector {
   std::map<RpcMethod, LatencyWindow> latencies_;
   std::deque<ServerState> servers_;
   size_t pending_call_count_ = 0;
+  /// How late the recent checks were. Responses have waited as long for this client's own loop.
+  Duration loop_delay_{};
   Timer timer_;
   Lifetime lifetime_;
 };
