@@ -1,6 +1,7 @@
 # A read could wait for the memory of its own workers
 
-**Found by** a reading of the permits' code, before their release. The wait was not reproduced.
+**Found by** a reading of the permits' code, before their release. `nyala check` also hung in
+`test_catch_up_stays_within_memory_limit`, and no longer does.
 
 **Cause.** Scans, checksums and view builds add workers in `prepare_job`, which precedes the job's
 reservation. Their spare memory made the permit a running holder. A heavy reservation above a
