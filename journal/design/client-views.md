@@ -59,3 +59,7 @@ One machine of 32 cores, otherwise idle. `dense` with 12 million rows and the po
 | A gateway exports no metric of its views | Publish `ClientStatistics` through the shared state |
 | Followers' pages for the feed's columns are warmed only by other scans | Repeat some rounds on followers |
 | Variance, text extremes and sums of intervals have no retractable state | |
+
+## At full size
+
+The [run on 60 machines](../results/full-size-with-views.md) has the figures, the defects that it showed and the next steps.

@@ -91,3 +91,7 @@ That server now counts its excess itself, and reports it only after 2 s.
 - The masters do not move timestamp voters off slow servers. `choose_timestamp_voters` could rank by that. Three of five answer meanwhile.
 - Reading at the greatest acknowledged timestamp would avoid the wait for two stalled replicas. It was not modeled.
 - The tasks of a distributed query wait for a stalled server. Each backend of a gateway detects a stall for its own writes.
+
+## At full size
+
+The [run on 60 machines](../results/full-size-with-views.md) has the figures, the defects that it showed and the next steps.

@@ -1,0 +1,14 @@
+# Heavy queries and the portal load stop dashboards at full size (open)
+
+**Found by.** [The main job on 60 machines](../../results/full-size-with-views.md), whose data exceeded their memory.
+
+**Symptoms.** No answer was wrong, and no write failed.
+
+- Beside two distinct counts, a join and a sort, the p99 of 250 dashboard queries a second rose from 1.2 to 17 s, and that of writes from 1.2 to 5.7 s.
+- With 1,000 dashboard and 10,000 portal queries a second, 126 a second completed. Others waited for up to 96 s instead of being rejected.
+
+**Cause.** Not traced. The servers' cores were a third idle. The portal's indexes had no row numbers, and its lookups read the disk.
+
+**Fix.** None was built.
+
+**Test.** None. One machine with 8 heavy queries only doubles the p99.
