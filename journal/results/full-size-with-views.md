@@ -5,27 +5,27 @@ queries a second on 3 billion rows, and what saturates first? What do a lost mac
 One machine cannot answer these: 60 servers need more than its 32 cores for the writes alone at these rates, and its processes do not stall independently. Each request waits for all servers, so
 the smallest cluster that answers them is production's 60.
 
-**Answers.** Takeovers gave no measurable gain. Views carry 1,000 dashboard queries a second, which 0.5.0 did not, but at a p99 of 426 to 754 ms. The portal load collapses,
+**Answers.** Takeovers gave no measurable gain. Views carry 1,000 dashboard queries a second, which 0.5.0 did not, but at a p99 of 426 to 754 ms once warm. The portal load collapses,
 and heavy queries still stop the dashboards. The load takes 703 s. A rack's loss, 2,000 dashboard queries a second and SQL writers were not run.
 
 ## Method
 
-60 tablet servers of 4 cores and 16 GiB in three racks, 6 gateways of which 3 also ran masters, and 2 clients: 304 cores for 51 minutes. [bench/main_job](../../bench/main_job) ran everything.
+60 tablet servers of 4 cores and 16 GiB in three racks, 6 gateways of which 3 also ran masters, and 2 clients: 304 cores for 51 minutes. `bench/main_job` ran everything.
 The table had 3 billion rows in 3,000 tablets, 12 GB on each server, and the portal's two indexes. It was loaded at cluster version 6, so **the indexes had no row numbers**.
 Every run had 250,000 upserts/s. Each row below is one run, in this order. Only one run recomputed answers, and its 7 were right. No run had a stale snapshot.
 
-The machines were overcommitted. The median one lost 4 to 6% of its CPU time to other tenants, and the worst one 26 to 59%. An echo of half of the servers took 8 to 13 ms at the median,
+The machines were overcommitted. The median one lost 3 to 6% of its CPU time to other tenants, and the worst one 26 to 59%. An echo of half of the servers took 8 to 13 ms at the median,
 and one of all 18 to 46 ms, with a p99 of 51 to 165 ms. A query needs one of each, so its limit here is about 30 ms, with a p99 of 80 to 130.
 
 The last build was 4eae5dd7 with two differences: it had no limit on a round's rows beside that on its cost, and it read the least ping timeout from a file. 400 ms turns takeovers off, and 3 ms is the product's value.
 
 | Build | Ping timeout | Queries/s | s | `status_board` p50/p99 | Write batch p50/p99 | |
 |---|---|---|---|---|---|---|
-| 0.6.0, after a restart | | 20 | 60 | 137/3,599 | 119/4,249 | In its last 30 s, about 88/400 and 85/500 |
+| 0.6.0, after a restart | | 20 | 60 | 137/3,599 | 119/4,249 | In its last 15 s, 88/351 and 86/658 |
 | 0f76d228, with the request log | 3 | 20 | 60 | 180/817 | 260/1,048 | 1,100 elections/s, and no views |
 | With the followers' backoff | 3 | 20 | 10 | 180/1,341 | 122/1,837 | Two earlier warm-ups timed out |
 | With the client's fixes, after a restart | 400 | 20 | 40 | 126/3,819 | 111/5,476 | Still no views |
-| The last, after a restart | 400 | 20 | 60 | 59/330 | 59/165 | The page cache was warm |
+| The last, after a restart | 400 | 20 | 60 | 59/330 | 59/165 | |
 | | 50 | 20 | 30 | 63/200 | 62/329 | |
 | | 3 | 20 | 30 | 65/233 | 69/344 | |
 | | 3 | 1,000 | 30 | 596/2,227 | 334/3,069 | The first run at this rate. Answers checked |
@@ -42,7 +42,7 @@ The last build was 4eae5dd7 with two differences: it had no limit on a round's r
   The failure then denied each plan its view for 4,096 scans. Servers scanned 135 million rows/s each instead of 8 million. The cost now has its own limit, and a feed's end does not count against a plan.
 - **The clients' detection of silence fed itself.** Each report sent about 37 requests, and it and each response checked all pending reads. Both scan threads of a gateway stayed at 100%,
   all servers then seemed silent, and scans timed out after up to two minutes. Reports now share a tick, the timeout includes the loop's own delay, and long or large reads stay where they are.
-  Three of five warm-ups failed before that, and none of eleven after it, but only nine of those had takeovers and none of the nine followed a restart. No test reproduces this defect or the first.
+  Three of five warm-ups failed before that, and none of eleven after it, but only six of those had the ping timeout of 3 ms, and none of the six followed a restart. No test reproduces this defect or the first.
 - **Takeovers without a backoff** ran 18 elections a second on each server. With it, the median server has at most 1.4 and the worst 9.
 
 **A wrong guess.** The first run at 1,000 queries/s seemed to show that takeovers multiply the latency by five under load, and a ping timeout that grew with the cluster was ready.
