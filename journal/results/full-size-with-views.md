@@ -17,7 +17,7 @@ Every run had 250,000 upserts/s. Each row below is one run, in this order. Only 
 The machines were overcommitted. The median one lost 3 to 6% of its CPU time to other tenants, and the worst one 26 to 59%. An echo of half of the servers took 8 to 13 ms at the median,
 and one of all 18 to 46 ms, with a p99 of 51 to 165 ms. A query needs one of each, so its limit here is about 30 ms, with a p99 of 80 to 130.
 
-The last build was 4eae5dd7 with two differences: it had no limit on a round's rows beside that on its cost, and it read the least ping timeout from a file. 400 ms turns takeovers off, and 3 ms is the product's value.
+The last build differed from the product in two ways: it limited only a round's total cost on a server, and neither its rows nor its cost on one tablet, and it read the least ping timeout from a file. 400 ms turns takeovers off, and 3 ms is the product's value.
 
 | Build | Ping timeout | Queries/s | s | `status_board` p50/p99 | Write batch p50/p99 | |
 |---|---|---|---|---|---|---|

@@ -97,6 +97,8 @@ Result<void> ChangeJob::read_target(const ReadTarget& target) {
     if (changes_.max_cost == 0) RETURN_IF_ERROR(add_columns(*schema));
   }
   if (target.is_empty) return {};
+  // One tablet's read cannot be interrupted.
+  changes_.max_cost = std::min(kMaxCost, changes_.cost + kMaxRowCount);
   std::pair timestamps(request_.earlier_timestamp, get_input().snapshot);
   if (request_.is_reversed) std::swap(timestamps.first, timestamps.second);
   const Result<void> result =
