@@ -216,6 +216,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A large resend is unknown after its ranges got other bounds](bugs/open/resend-across-other-bounds-is-unknown.md)
 - [A table without a key that is restored alone declares its range column NOT NULL (open)](bugs/open/restored-range-column-is-not-null.md)
 - [A handle fails after another table has passed through the same temporary name (open)](bugs/open/shared-temporary-name-rejects-handle.md)
+- [Two tests each failed once on an overloaded machine (open)](bugs/open/tests-fail-on-overloaded-machine.md)
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
 - [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)

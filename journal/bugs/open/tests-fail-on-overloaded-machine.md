@@ -1,0 +1,19 @@
+# Two tests each failed once on an overloaded machine (open)
+
+**Found by.** Two concurrent runs of `.ci/run` on 32 cores, at a load average of 80 to 180. Each had one failure among 5,297 tests. Neither showed a loss or a wrong answer, and neither test was changed.
+
+| Test | Failure | Repetitions |
+|---|---|---|
+| `test_write_that_stops_waiting_has_no_effect`, with `statement_timeout` and one tablet | 40003 instead of 57014 | 56 of its cases passed |
+| `test_cancelled_large_commit.py`, after the death of a dry run's client | A scan timed out: "the replica of tablet 4 did not reach a majority in time" | 8 of its cases passed |
+
+**Causes.** Not traced.
+
+- The first outcome is documented for a tablet that takes over a second to answer, as during a slow `fsync`. A takeover could also make one attempt ambiguous, which `StepFanOut` never forgets.
+  But eight runs in which each server stalled twice for 100 ms all gave 57014.
+- The second may be a priority inversion. Entries from 32 KiB on are applied in the [heavy queue](heavy-steps-delay-other-work.md), which gets only the CPU time that the dry runs of other tablets leave.
+  The same queue is a suspect for [the slow writes beside heavy queries](full-size-overload.md).
+
+**Fix.** None was built.
+
+**Test.** Those two, rarely.
