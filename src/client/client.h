@@ -27,6 +27,7 @@
 namespace nyala {
 
 class CircuitBreakerTable;
+struct ViewMetrics;
 
 /// See shared_client.h.
 struct SharedClientAddresses {
@@ -42,8 +43,8 @@ struct SharedClientAddresses {
 struct ViewCacheOptions {
   /// 0 turns views off.
   size_t limit_bytes = 256 << 20;
-  /// If set, the limit applies to all clients that share this counter.
-  std::shared_ptr<std::atomic<size_t>> shared_size_bytes;
+  /// If set, the limit applies to all clients that share these. They must outlive the client.
+  ViewMetrics* metrics = nullptr;
   /// The scan of a plan that starts its first view.
   uint32_t first_build_scan = 4;
   /// A scan that costs less than this many rows gets no view. With 0, every scan can.

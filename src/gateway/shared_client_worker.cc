@@ -119,9 +119,12 @@ void run_shared_client() {
   raise_descriptor_limit();
   ConnectOptions options = make_direct_options();
   options.client.avoidance_table = &get_shared_state().avoidance_table;
+  ViewMetrics& view_metrics = get_shared_state().view_metrics;
+  // A previous worker may have exited without destroying its views.
+  view_metrics.view_count = view_metrics.size_bytes = 0;
   options.client.views = {
       .limit_bytes = static_cast<size_t>(get_settings().view_cache_kibibytes) << 10,
-      .shared_size_bytes = std::make_shared<std::atomic<size_t>>(),
+      .metrics = &view_metrics,
       .min_row_count = static_cast<uint64_t>(get_settings().view_min_row_count)};
   // It is not destroyed after an error, when the threads still run.
   auto& threads = *new std::list<SharedClientThread>();

@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "client/routing/server_circuit_breaker.h"
+#include "client/view/view_metrics.h"
 #include "common/ids.h"
 #include "gateway/catalog/applied_commits.h"
 #include "gateway/monitoring/statement_counters.h"
@@ -107,6 +108,8 @@ struct SharedState {
   CircuitBreakerTable avoidance_table;
   AdmissionState admission;
   StatementCounters statement_counters;
+  /// GatewayMetrics resets the counts that it has taken over.
+  ViewMetrics view_metrics;
   /// See drain.h. 0 before that.
   std::atomic<TimestampTz> drain_start_time;
   std::array<TableSlot, 16384> table_slots;

@@ -24,6 +24,20 @@ constexpr double kIdleStepCost = 4096;
 constexpr Duration kMinIdleInterval = 10ms;
 constexpr Duration kMaxIdleInterval = 500ms;
 
+ViewCounter classify_feed_end(const Error& cause) {
+  switch (cause.code) {
+    case ErrorCode::kSchemaMismatch:
+    case ErrorCode::kNotFound:
+      return ViewCounter::kTableFeedEnds;
+    case ErrorCode::kLimitExceeded:
+      return ViewCounter::kLimitFeedEnds;
+    case ErrorCode::kSnapshotTooOld:
+      return ViewCounter::kHistoryFeedEnds;
+    default:
+      return ViewCounter::kOutageFeedEnds;
+  }
+}
+
 }  // namespace
 
 const Result<exec::ChangeStep>& FeedStep::get_changes() {
@@ -195,6 +209,11 @@ void ChangeFeed::finish_rounds() {
     }
     recovery_epoch_sum_ = round.recovery_epoch_sum;
     FeedStep& step = *round.step;
+    ViewMetrics& metrics = context_.views.get_metrics();
+    metrics.add_count(ViewCounter::kRounds);
+    metrics.add_count(ViewCounter::kGivenSnapshotRounds, round.is_fetched ? 0 : 1);
+    metrics.add_count(ViewCounter::kChangedRows, step.cost);
+    metrics.add_count(ViewCounter::kChangeBytes, step.size_bytes);
     min_interval_ = kMinRoundInterval + kRoundIntervalPerServer * std::ssize(step.parts);
     // A short round may miss the writes by chance, so the interval grows gradually.
     const auto ideal_interval =
@@ -214,6 +233,7 @@ void ChangeFeed::finish_rounds() {
 }
 
 void ChangeFeed::fail_feed(const Error& cause) {
+  context_.views.get_metrics().add_count(classify_feed_end(cause));
   has_failed_ = true;
   timer_.cancel_timer();
   waiters_.clear();

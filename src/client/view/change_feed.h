@@ -60,6 +60,7 @@ class ChangeFeed {
 
   /// True if it has exactly these tablets and the schema version of `routes`. It then keeps those.
   bool adopt_routes(const RoutesHandle& routes, std::span<RemoteTablet* const> tablets);
+  bool has_failed() const { return has_failed_; }
   const TabletSet& get_tablets() const { return tablets_; }
   /// Returns the settings of a read of `plan` from the tablets.
   ReadSettings make_read_settings(const ScanPlan& plan, const IssuedTimestamp& snapshot,

@@ -100,9 +100,11 @@ class ViewCache::Entry final : public ViewDriver::Observer {
     if (is_building) return;
     credit_ -= static_cast<int64_t>(step.cost / feed->get_subscriber_count() +
                                     step.cost / kApplyCostDivisor);
-    if (credit_ < 0) return cache_.remove_entry(*this, "its changes cost more than its scans");
+    if (credit_ < 0)
+      return cache_.remove_entry(*this, ViewCounter::kCostDrops,
+                                 "its changes cost more than its scans");
     if (cache_.context_.scheduler.get_time() - last_use_time_ > kMaxIdleTime) {
-      cache_.remove_entry(*this, "it is idle");
+      cache_.remove_entry(*this, ViewCounter::kIdleDrops, "it is idle");
     }
   }
 
@@ -120,7 +122,7 @@ class ViewCache::Entry final : public ViewDriver::Observer {
   void observe_progress() override {
     const size_t new_size_bytes =
         kEntryOverheadBytes + kBytesPerKeyByte * plan->get_key().size() + driver->get_size_bytes();
-    *cache_.size_bytes_ += new_size_bytes - std::exchange(size_bytes, new_size_bytes);
+    cache_.metrics_.size_bytes += new_size_bytes - std::exchange(size_bytes, new_size_bytes);
     if (is_building && driver->is_built()) {
       is_building = false;
       --cache_.build_count_;
@@ -129,8 +131,9 @@ class ViewCache::Entry final : public ViewDriver::Observer {
         return observe_failure({ErrorCode::kLimitExceeded, "its scans read too few rows"});
       }
     }
-    while (*cache_.size_bytes_ > cache_.options_.limit_bytes && !cache_.entries_.empty()) {
-      cache_.remove_entry(cache_.entries_.front(), "the views exceed their memory limit");
+    while (cache_.metrics_.size_bytes > cache_.options_.limit_bytes && !cache_.entries_.empty()) {
+      cache_.remove_entry(cache_.entries_.front(), ViewCounter::kMemoryDrops,
+                          "the views exceed their memory limit");
     }
   }
 
@@ -142,7 +145,10 @@ class ViewCache::Entry final : public ViewDriver::Observer {
     if (is_lasting && statistics_.key_hash == key_hash_) {
       statistics_.penalty_scan_count = kPenaltyScanCount;
     }
-    cache_.remove_entry(*this, cause.message);
+    const ViewCounter counter = is_lasting           ? ViewCounter::kPlanDrops
+                                : feed->has_failed() ? ViewCounter::kFeedDrops
+                                                     : ViewCounter::kStateDrops;
+    cache_.remove_entry(*this, counter, cause.message);
   }
 
   const ChangeFeed* const feed;
@@ -187,12 +193,13 @@ class ViewCache::Entry final : public ViewDriver::Observer {
 ViewCache::ViewCache(Context& context)
     : context_(context),
       options_(context.options.views),
-      size_bytes_(options_.shared_size_bytes ? options_.shared_size_bytes
-                                             : std::make_shared<std::atomic<size_t>>()),
+      own_metrics_(options_.metrics != nullptr ? nullptr : std::make_unique<ViewMetrics>()),
+      metrics_(options_.metrics != nullptr ? *options_.metrics : *own_metrics_),
       removal_timer_(context.scheduler) {}
 
 ViewCache::~ViewCache() {
-  for (const Entry& entry : entries_) *size_bytes_ -= entry.size_bytes;
+  for (const Entry& entry : entries_) metrics_.size_bytes -= entry.size_bytes;
+  metrics_.view_count -= entries_.size();
 }
 
 bool ViewCache::may_use_view(const Scan& scan) const {
@@ -214,6 +221,12 @@ bool ViewCache::may_use_view(const Scan& scan) const {
 
 ViewCache::Lookup ViewCache::find_view(const Scan& scan, ViewCallback on_result) {
   if (!may_use_view(scan)) return {};
+  Lookup lookup = look_up_view(scan, std::move(on_result));
+  if (!lookup.is_waiting) metrics_.add_count(ViewCounter::kMisses);
+  return lookup;
+}
+
+ViewCache::Lookup ViewCache::look_up_view(const Scan& scan, ViewCallback on_result) {
   ++lookup_count_;
   const bool uses_index = exec::has_index_filter(scan.plan.filter, scan.routes->table->schema);
   auto plan = exec::ViewPlan::create_plan(scan.plan, /*allows_slicing=*/true);
@@ -291,12 +304,12 @@ bool ViewCache::admit_plan(PlanStatistics& statistics, const exec::ViewPlan& pla
     return false;
   }
   // If views in use evicted each other, each would be built again and again without a hit.
-  while (*size_bytes_ > options_.limit_bytes / 3 * 2 || entries_.size() == kMaxEntryCount) {
+  while (metrics_.size_bytes > options_.limit_bytes / 3 * 2 || entries_.size() == kMaxEntryCount) {
     if (entries_.empty() ||
         entries_.front().last_lookup_number + kMinIdleLookupCount > lookup_count_) {
       return false;
     }
-    remove_entry(entries_.front(), "another view needs its memory");
+    remove_entry(entries_.front(), ViewCounter::kMemoryDrops, "another view needs its memory");
   }
   statistics.token_count -= kTokensPerBuild;
   return true;
@@ -316,15 +329,19 @@ ViewCache::Entry& ViewCache::add_entry(const Scan& scan, std::shared_ptr<ChangeF
   entries_by_key_.emplace(entry.plan->get_key(), &entry);
   ++build_count_;
   ++context_.statistics.view_build_count;
+  metrics_.add_count(ViewCounter::kBuilds);
+  ++metrics_.view_count;
   entry.observe_progress();
   return entry;
 }
 
-void ViewCache::remove_entry(Entry& entry, std::string_view cause) {
+void ViewCache::remove_entry(Entry& entry, ViewCounter counter, std::string_view cause) {
   spdlog::debug("dropped a view: table={} size_bytes={}: {}",
                 entry.feed->get_tablets().owners[0]->table->name, entry.size_bytes, cause);
   entry.driver->stop_view();
-  *size_bytes_ -= entry.size_bytes;
+  metrics_.add_count(counter);
+  --metrics_.view_count;
+  metrics_.size_bytes -= entry.size_bytes;
   build_count_ -= entry.is_building ? 1 : 0;
   const auto [first, end] = entries_by_key_.equal_range(entry.plan->get_key());
   entries_by_key_.erase(

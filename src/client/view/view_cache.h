@@ -10,6 +10,7 @@
 
 #include "client/client.h"
 #include "client/routing/router.h"
+#include "client/view/view_metrics.h"
 #include "client/view/view_read.h"
 
 namespace nyala::client_internal {
@@ -39,6 +40,7 @@ class ViewCache {
   ~ViewCache();
 
   Lookup find_view(const Scan& scan, ViewCallback on_result);
+  ViewMetrics& get_metrics() const { return metrics_; }
 
  private:
   class Entry;
@@ -46,6 +48,7 @@ class ViewCache {
   using EntryList = std::list<Entry>;
 
   bool may_use_view(const Scan& scan) const;
+  Lookup look_up_view(const Scan& scan, ViewCallback on_result);
   PlanStatistics& get_statistics(const Scan& scan, const exec::ViewPlan& plan);
   /// Returns null unless the scan's tablets have a feed.
   std::shared_ptr<ChangeFeed> find_feed(const Scan& scan);
@@ -56,13 +59,14 @@ class ViewCache {
   Entry& add_entry(const Scan& scan, std::shared_ptr<ChangeFeed> feed,
                    std::shared_ptr<const exec::ViewPlan> plan, PlanStatistics& statistics);
   /// Stops the entry's view at once, and destroys it later.
-  void remove_entry(Entry& entry, std::string_view cause);
+  void remove_entry(Entry& entry, ViewCounter counter, std::string_view cause);
 
   Context& context_;
   const ViewCacheOptions& options_;
   uint64_t lookup_count_ = 0;
-  /// Of all caches that share it.
-  const std::shared_ptr<std::atomic<size_t>> size_bytes_;
+  /// Null if options_ has the metrics.
+  const std::unique_ptr<ViewMetrics> own_metrics_;
+  ViewMetrics& metrics_;
   size_t build_count_ = 0;
   /// A direct-mapped table by the hash of a key, allocated at the first lookup.
   std::vector<PlanStatistics> statistics_;

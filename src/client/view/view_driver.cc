@@ -89,6 +89,7 @@ void ViewDriver::end_subscription(const Error& cause) {
 }
 
 void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
+  read->enter_stage(ViewRead::Stage::kRound);
   const std::optional<IssuedTimestamp> snapshot = read->snapshot;
   auto waiter = [driver = weak_from_this(), read = std::move(read)](const FeedStep& step) mutable {
     const std::shared_ptr<ViewDriver> self = driver.lock();
@@ -104,6 +105,7 @@ void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
 
 void ViewDriver::enqueue_read(std::unique_ptr<ViewRead> read) {
   if (observer_ == nullptr || read->is_cancelled()) return;
+  read->enter_stage(is_built_ ? ViewRead::Stage::kQueue : ViewRead::Stage::kLoad);
   ViewScan scan{read->plan};
   queue_.push_back({std::move(scan), std::move(read)});
   ++urgent_item_count_;
@@ -128,6 +130,7 @@ void ViewDriver::start_task() {
   }
   if (is_built_) take_items();
   if (observer_ == nullptr) return;
+  task_start_time_ = context_.scheduler.get_time();
   ViewWorkBatch batch{std::move(view_)};
   for (Item& item : running_items_) batch.work.push_back(std::move(item.work));
   context_.environment.get_executor().submit_task(
@@ -169,6 +172,9 @@ void ViewDriver::take_items() {
 
 void ViewDriver::finish_task(ViewWorkBatch batch) {
   if (observer_ == nullptr) return;
+  context_.views.get_metrics().add_count(
+      ViewCounter::kTaskMicroseconds,
+      (context_.scheduler.get_time() - task_start_time_) / std::chrono::microseconds(1));
   if (!batch.result) return fail_view(batch.result.error());
   view_ = std::move(batch.view);
   size_bytes_ = batch.view_bytes;
@@ -206,12 +212,15 @@ void ViewDriver::handle_answer(Item& item, exec::ViewAnswer answer) {
   // By the end of the load, the view has left a given snapshot.
   if (read.snapshot) return;
   ++read.load_count;
+  read.enter_stage(ViewRead::Stage::kLoad);
   loads_.at(answer.load_id).reads.push_back(std::move(item.read));
 }
 
 void ViewDriver::start_load(exec::ViewLoad load, const IssuedTimestamp& snapshot) {
   const TabletSet& tablets = feed_->get_tablets();
   std::shared_ptr<void>& operation = loads_[load.id].operation;
+  context_.views.get_metrics().add_count(load.plan.sort_keys.empty() ? ViewCounter::kMarginLoads
+                                                                     : ViewCounter::kSliceLoads);
   if (!load.plan.sort_keys.empty()) {
     const ScanOptions options{
         .snapshot = Snapshot{.timestamp = snapshot.timestamp,

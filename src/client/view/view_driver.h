@@ -99,6 +99,7 @@ class ViewDriver final : public FeedSubscriber, public std::enable_shared_from_t
   size_t urgent_item_count_ = 0;
   std::vector<Item> running_items_;
   bool is_task_scheduled_ = false;
+  MonotonicTime task_start_time_;
   std::map<uint64_t, Load> loads_;
   /// As of the last task.
   uint64_t covered_row_count_ = 0;

@@ -1,6 +1,7 @@
 // One scan that waits for a view.
 #pragma once
 
+#include <array>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -31,13 +32,17 @@ using ViewCallback = std::move_only_function<void(std::optional<ViewResult>)>;
 /// feed can leave a scan waiting.
 class ViewRead {
  public:
+  /// What the scan waits for. A build counts as a load.
+  enum class Stage : uint8_t { kRound, kQueue, kLoad };
+
   /// The scan is cancelled once `callback` expires.
-  ViewRead(Context& context, std::weak_ptr<ViewCallback> callback)
-      : context_(context), callback_(std::move(callback)) {}
+  ViewRead(Context& context, std::weak_ptr<ViewCallback> callback);
   ViewRead(const ViewRead&) = delete;
   ~ViewRead();
 
   bool is_cancelled() const { return callback_.expired(); }
+  /// Adds the time since the previous call to the present stage.
+  void enter_stage(Stage stage);
   /// Runs the callback.
   void send_result(ViewResult result);
 
@@ -53,6 +58,9 @@ class ViewRead {
  private:
   Context& context_;
   std::weak_ptr<ViewCallback> callback_;
+  Stage stage_ = Stage::kRound;
+  MonotonicTime stage_start_time_;
+  std::array<Duration, 3> stage_times_{};
 };
 
 }  // namespace nyala::client_internal

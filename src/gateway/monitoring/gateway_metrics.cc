@@ -9,6 +9,37 @@
 #include "gateway/shared_state.h"
 
 namespace nyala {
+namespace {
+
+double take_count(std::atomic<uint64_t>& count) { return static_cast<double>(count.exchange(0)); }
+
+void take_latencies(AtomicHistogram& source, MetricRegistry& registry, const std::string& name,
+                    const std::string& help) {
+  std::vector<double> counts;
+  std::ranges::transform(source.counts, std::back_inserter(counts), take_count);
+  get_latency_histogram(registry, name, help)
+      .ObserveMultiple(counts, take_count(source.total_microseconds) / 1e6);
+}
+
+void take_view_metrics(ViewMetrics& source, MetricRegistry& registry) {
+  for (size_t index = 0; index < kViewCounterCount; ++index) {
+    const auto [name, help] = describe_view_counter(static_cast<ViewCounter>(index));
+    get_counter(registry, fmt::format("nyala_gateway_view_{}_total", name), std::string(help))
+        .Increment(take_count(source.counts[index]));
+  }
+  take_latencies(source.round_waits, registry, "nyala_gateway_view_round_wait_seconds",
+                 "Time for which a hit waited for its round");
+  take_latencies(source.queue_waits, registry, "nyala_gateway_view_queue_wait_seconds",
+                 "Time from the end of a hit's round to its answer, without builds and loads");
+  take_latencies(source.load_waits, registry, "nyala_gateway_view_load_wait_seconds",
+                 "Time of the hits that waited for a build or a load");
+  get_gauge(registry, "nyala_gateway_views", "Views in memory")
+      .Set(static_cast<double>(source.view_count));
+  get_gauge(registry, "nyala_gateway_view_bytes", "The memory of all views")
+      .Set(static_cast<double>(source.size_bytes));
+}
+
+}  // namespace
 
 uint64_t get_unreviewed_ddl_position() {
   const uint64_t position = get_registration().skipped_position;
@@ -40,14 +71,9 @@ Result<void> GatewayMetrics::start_endpoint() {
 std::vector<pb::Metric> GatewayMetrics::update_metrics(size_t session_count,
                                                        size_t running_statement_count) {
   StatementCounters& counters = get_shared_state().statement_counters;
-  const auto take_count = [](std::atomic<uint64_t>& count) {
-    return static_cast<double>(count.exchange(0));
-  };
-  std::vector<double> latency_counts;
-  std::ranges::transform(counters.latency_counts, std::back_inserter(latency_counts), take_count);
-  get_latency_histogram(registry_, "nyala_gateway_statement_seconds",
-                        "Time from the start of a statement or pipeline to its end")
-      .ObserveMultiple(latency_counts, take_count(counters.total_microseconds) / 1e6);
+  take_latencies(counters.latencies, registry_, "nyala_gateway_statement_seconds",
+                 "Time from the start of a statement or pipeline to its end");
+  take_view_metrics(get_shared_state().view_metrics, registry_);
   get_counter(registry_, "nyala_gateway_errors_total", "Errors that statements have returned")
       .Increment(take_count(counters.error_count));
   const auto set_gauge = [&](const char* name, const char* help, size_t value) {

@@ -1,6 +1,5 @@
 #include "gateway/monitoring/statement_counters.h"
 
-#include <algorithm>
 #include <chrono>
 
 #include "gateway/context/backend_context.h"
@@ -16,12 +15,8 @@ void start_statement_timer() {
 void stop_statement_timer() {
   const auto start_time = std::exchange(get_session_context().statement_start_time, std::nullopt);
   if (!start_time) return;
-  const auto latency = std::chrono::steady_clock::now() - *start_time;
-  const double seconds = std::chrono::duration<double>(latency).count();
-  StatementCounters& counters = get_shared_state().statement_counters;
-  ++counters
-        .latency_counts[std::ranges::lower_bound(kLatencyBounds, seconds) - kLatencyBounds.begin()];
-  counters.total_microseconds += latency / std::chrono::microseconds(1);
+  get_shared_state().statement_counters.latencies.record_latency(std::chrono::steady_clock::now() -
+                                                                 *start_time);
 }
 
 void count_statement_error() { ++get_shared_state().statement_counters.error_count; }

@@ -2,19 +2,16 @@
 // a pipeline or a string of several statements counts once. The functions raise no error.
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstdint>
 
-#include "common/process/latency_buckets.h"
+#include "common/process/atomic_histogram.h"
 
 namespace nyala {
 
 /// In shared memory. GatewayMetrics resets what it has taken over.
 struct StatementCounters {
-  /// By the index in kLatencyBounds. The last has no bound.
-  std::array<std::atomic<uint64_t>, kLatencyBounds.size() + 1> latency_counts;
-  std::atomic<uint64_t> total_microseconds;
+  AtomicHistogram latencies;
   std::atomic<uint64_t> error_count;
 };
 

@@ -53,6 +53,21 @@ def test_a_gateway_counts_statements_errors_and_sessions(gateway):
     assert fetch_page(gateway.http_address, "/metrics")[0] == 401
 
 
+def test_a_gateway_counts_the_hits_and_the_memory_of_its_views(gateway):
+    session = gateway.open_connection()
+    session.execute("CREATE TABLE events (id int PRIMARY KEY)")
+    session.execute("INSERT INTO events SELECT generate_series(1, 70000)")
+
+    def fetch_metrics_after_query():
+        assert session.execute("SELECT count(*) FROM events").fetchone() == (70000,)
+        return parse_metrics(gateway.fetch_metrics())
+
+    names = ("hits_total", "misses_total", "rounds_total", "round_wait_seconds_sum", "bytes")
+    for name in names:
+        wait_until(lambda name=name: fetch_metrics_after_query().get(f"nyala_gateway_view_{name}"))
+    assert fetch_metrics_after_query()["nyala_gateway_views"] == 1
+
+
 def test_written_rows_omit_marks_and_skipped_rows(small_cluster):
     session = small_cluster.open_connection()
     session.execute("CREATE TABLE items (id int PRIMARY KEY, n int)")

@@ -1,4 +1,5 @@
 // A client's views under writes, faults and changes of their table.
+#include "client/view/view_metrics.h"
 #include "client_fixture.h"
 #include "exec/expression_builder.h"
 #include "protocol/master_conversion.h"
@@ -11,9 +12,16 @@ using enum ExpressionKind;
 /// The number of rows and the sum of their counts.
 using Totals = std::pair<int64_t, int64_t>;
 
-class ViewTest : public ClientTest {
+/// As the first base class, it outlives the fixture's client.
+struct ViewMetricsOwner {
+  ViewMetrics metrics_;
+};
+
+class ViewTest : public ViewMetricsOwner, public ClientTest {
  protected:
-  ViewTest() { client_options_.views = {.min_row_count = 0, .margin_row_count = 64}; }
+  ViewTest() {
+    client_options_.views = {.metrics = &metrics_, .min_row_count = 0, .margin_row_count = 64};
+  }
 
   /// Leaves 1,000 rows with the count 1.
   void start_filled_cluster(CreateTable definition = make_count_table(8)) {
@@ -86,6 +94,8 @@ TEST_F(ViewTest, reads_only_the_changed_rows_of_a_repeated_aggregate) {
     EXPECT_EQ(get_totals(result), Totals(1000 + round, 1000 + round * (round + 11) / 2));
   }
   EXPECT_EQ(get_hit_count(), 11);
+  EXPECT_EQ(metrics_.get_count(ViewCounter::kHits), 11);
+  EXPECT_EQ(metrics_.get_count(ViewCounter::kMisses), 4);
   EXPECT_EQ(sum_metric("nyala_scanned_rows_total"), scanned_row_count);
   EXPECT_EQ(sum_metric("nyala_scan_cache_corrected_rows_total"), 2 * 105 - 10);
 }
@@ -277,6 +287,8 @@ TEST_F(ViewTest, builds_its_view_again_after_a_truncation_or_a_split) {
   change_table(make_truncation());
   increment_rows(0, 10);
   EXPECT_LE(count_misses({10, 10}), 2);
+  EXPECT_EQ(metrics_.get_count(ViewCounter::kTableFeedEnds), 1);
+  EXPECT_EQ(metrics_.get_count(ViewCounter::kFeedDrops), 1);
   check_ok(run_operation<void>(
       [&](auto on_done) { client_->set_tablet_count(table_->name, 16, std::move(on_done)); }));
   for (int64_t round = 1; round <= 100; ++round) {
@@ -346,8 +358,7 @@ TEST_F(ViewTest, stops_reading_changes_once_its_views_are_idle_or_cost_more_than
 TEST_F(ViewTest, stays_within_its_limit_and_evicts_only_idle_views) {
   constexpr size_t kLimitBytes = 2 << 20;
   constexpr int64_t kPlanCount = 100;
-  const auto size_bytes = std::make_shared<std::atomic<size_t>>();
-  client_options_.views = {kLimitBytes, size_bytes, /*first_build_scan=*/1, /*min_row_count=*/0};
+  client_options_.views = {kLimitBytes, &metrics_, /*first_build_scan=*/1, /*min_row_count=*/0};
   start_filled_cluster();
   const auto is_hit = [&](int64_t number) {
     ScanPlan plan = make_totals_plan();
@@ -355,7 +366,7 @@ TEST_F(ViewTest, stays_within_its_limit_and_evicts_only_idle_views) {
     const uint64_t hit_count = get_hit_count();
     EXPECT_EQ(get_totals(check_ok(collect_rows(plan))), Totals(1000, 1000));
     get_simulation().run_for(10ms);
-    EXPECT_LE(*size_bytes, kLimitBytes);
+    EXPECT_LE(metrics_.size_bytes, kLimitBytes);
     return get_hit_count() != hit_count;
   };
   for (int64_t number = 0; number < kPlanCount; ++number) EXPECT_FALSE(is_hit(number));
@@ -364,7 +375,8 @@ TEST_F(ViewTest, stays_within_its_limit_and_evicts_only_idle_views) {
   for (int round = 0; round < 1024; ++round) is_hit(kPlanCount - 1);
   EXPECT_TRUE(is_hit(kPlanCount - 1));
   restart_client();
-  EXPECT_EQ(*size_bytes, 0);
+  EXPECT_EQ(metrics_.size_bytes, 0);
+  EXPECT_EQ(metrics_.view_count, 0);
 }
 
 TEST_F(ViewTest, survives_the_cancellation_of_scans_and_the_end_of_its_client_at_any_time) {
