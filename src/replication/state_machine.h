@@ -46,6 +46,9 @@ class StateMachine {
   /// entry whose kind is not kCommand must be ignored.
   virtual void apply_entries(std::span<const LogEntry> entries) = 0;
 
+  /// Declares that a read waits for the entries through `index`, which may be undelivered.
+  virtual void expedite_applies(LogIndex index) {}
+
   /// Returns the index through which the state is durable in its own files. Never decreases. The
   /// host polls it, and discards the log through it.
   virtual LogIndex get_flushed_index() const = 0;

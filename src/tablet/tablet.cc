@@ -123,8 +123,19 @@ void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
           if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
         });
   };
-  if (priority == TaskPriority::kLongScan) return owner_.submit_bulk_apply(std::move(task));
-  environment_.get_executor().submit_task(priority, std::move(task));
+  if (priority != TaskPriority::kLongScan)
+    return environment_.get_executor().submit_task(priority, std::move(task));
+  auto bulk_task = std::make_shared<BulkTask>(std::move(task));
+  bulk_task_ = bulk_task;
+  owner_.submit_bulk_apply(std::bind_front(&BulkTask::run_once, std::move(bulk_task)));
+}
+
+void Tablet::expedite_applies(LogIndex index) {
+  expedited_index_ = std::max(expedited_index_, index);
+  std::shared_ptr<BulkTask> bulk_task = std::exchange(bulk_task_, {}).lock();
+  if (bulk_task == nullptr) return;
+  environment_.get_executor().submit_task(
+      TaskPriority::kWrite, std::bind_front(&BulkTask::run_once, std::move(bulk_task)));
 }
 
 void Tablet::start_replica(Replica& replica) {
@@ -180,6 +191,8 @@ Result<void> Tablet::propose_command(SharedBytes payload, CommandCallback on_don
           : std::nullopt;
   ASSIGN_OR_RETURN(const LogPosition position,
                    replica_->propose_entry(payload, handle_replication_result, proposal_class));
+  if (get_uncompressed_size(payload.get_view()) < kMinBulkEntryBytes)
+    expedite_applies(position.index);
   proposals_.push_back({position, std::move(on_done), std::move(payload)});
   if (header &&
       (header->step == TransactionStep::kFence || header->step == TransactionStep::kForceCommit)) {
@@ -412,7 +425,8 @@ void Tablet::submit_queued_entries() {
   owner_.reserve_apply_memory(reserved_bytes);
   fetch_later_entries();
   // The tablet's small writes and reads wait for each slice of long work.
-  const bool is_bulk = has_bulk_entry && !has_long_work_;
+  const bool is_bulk =
+      has_bulk_entry && !has_long_work_ && entries.front().index > expedited_index_;
   submit_work(
       is_bulk ? TaskPriority::kLongScan : TaskPriority::kWrite,
       [this, entries = std::move(entries)] mutable -> Result<AppliedBatch> {

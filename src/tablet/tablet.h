@@ -1,6 +1,7 @@
 // One replica of a tablet: the state machine that ReplicaHost drives.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -61,6 +62,8 @@ class Tablet final : public StateMachine {
 
   void start_replica(Replica& replica) override;
   void apply_entries(std::span<const LogEntry> entries) override;
+  /// Bulk entries through `index` then apply at the priority of writes.
+  void expedite_applies(LogIndex index) override;
   LogIndex get_flushed_index() const override { return flushed_index_; }
   Term get_restored_term() const override { return state_.get_applied_term(); }
   uint64_t get_disk_bytes() const override { return store_->get_status().disk_bytes; }
@@ -175,6 +178,16 @@ class Tablet final : public StateMachine {
     std::move_only_function<bool(const StateSummary*)> observer;
   };
 
+  /// It may be submitted to two queues, and runs on the thread that takes it first.
+  struct BulkTask {
+    void run_once() {
+      if (!is_taken.test_and_set()) std::exchange(task, nullptr)();
+    }
+
+    Task task;
+    std::atomic_flag is_taken;
+  };
+
   bool is_active() const { return !has_failed_ && !on_stopped_; }
   bool has_waiting_entries() const {
     return !queued_entries_.empty() || summary_.has_executable_work;
@@ -231,6 +244,11 @@ class Tablet final : public StateMachine {
   std::optional<Lifetime> chunk_delay_lifetime_;
   /// Set by discard_waiting_writes.
   std::optional<MonotonicTime> discard_deadline_;
+
+  /// A read or a small command waits for the entries through this one.
+  LogIndex expedited_index_;
+  /// The last task of TabletOwner::submit_bulk_apply, until it is expedited.
+  std::weak_ptr<BulkTask> bulk_task_;
 
   /// Bounded by ReplicaHostOptions::max_unapplied_bytes, as is proposals_.
   std::deque<LogEntry> queued_entries_;

@@ -26,6 +26,7 @@ class LogApplier {
   void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp);
   void resume_delivery();
   bool is_suspended() const { return is_suspended_; }
+  void expedite_applies(LogIndex index) const { state_machine_.expedite_applies(index); }
 
   /// Returns kResourceExhausted if the memory limits leave no room for another proposal.
   Result<void> check_proposal_capacity() const;

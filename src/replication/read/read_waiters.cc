@@ -139,7 +139,10 @@ bool ReadWaiters::advance_waiter(Waiter& waiter, uint64_t confirmed_round) {
     send_message(waiter.follower, MessageKind::kCloseGrant, waiter.timestamp, waiter.closing_index);
     return true;
   }
-  if (request->needs_safe_time && !is_applied) return false;
+  if (request->needs_safe_time && !is_applied) {
+    applier_.expedite_applies(waiter.closing_index);
+    return false;
+  }
   request->finish_tablet();
   return true;
 }

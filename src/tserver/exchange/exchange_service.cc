@@ -6,8 +6,6 @@ namespace nyala {
 namespace {
 
 constexpr size_t kMinReservationBytes = 1 << 20;
-/// A heavy query has many tasks, of which few would reach the default.
-constexpr Duration kMaxLightTaskCpuTime = std::chrono::milliseconds(2);
 
 }  // namespace
 
@@ -66,7 +64,7 @@ void ExchangeService::handle_task_error(const TaskCallHandle& call, const TaskMe
 
 void ExchangeService::load_task(const TaskCallHandle& call,
                                 const std::shared_ptr<TaskMemory>& memory) {
-  std::make_shared<InputLoader>(scheduler_, resources_.outputs, peers_, memory)
+  std::make_shared<InputLoader>(environment_, resources_.outputs, peers_, memory)
       ->load_inputs(call->request, [=, this](InputLoader::Outcome outcome) {
         if (!outcome.failed_source.empty()) {
           return call->responder.send_response(encode_message(RunTaskResponse{
@@ -105,8 +103,8 @@ void ExchangeService::handle_fetch_output(const SharedBytes& encoded, RpcRespond
   Result<OutputStore::OutputHandle> output =
       resources_.outputs.find_output(request->attempt_id, request->task_id);
   if (!output) return responder.send_error(output.error());
-  scheduler_.submit_heavy_step(
-      WorkGroup::kReads, [this, request = *request, output = *std::move(output), responder] {
+  Permit::submit_timed_step(
+      (*output)->get_fetch_permit(), [this, request = *request, output = *output, responder] {
         Result<SharedBytes> response =
             output->read_runs(request.partitions, request.first_run_index, false)
                 .transform([](const auto& runs) { return SharedBytes(encode_message(runs)); });

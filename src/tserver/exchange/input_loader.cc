@@ -10,13 +10,9 @@ constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
-InputLoader::InputLoader(WorkScheduler& scheduler, OutputStore& store, PeerFetcher& peers,
+InputLoader::InputLoader(Environment& environment, OutputStore& store, PeerFetcher& peers,
                          std::shared_ptr<TaskMemory> memory)
-    : scheduler_(scheduler),
-      environment_(scheduler.get_environment()),
-      store_(store),
-      peers_(peers),
-      memory_(std::move(memory)) {}
+    : environment_(environment), store_(store), peers_(peers), memory_(std::move(memory)) {}
 
 void InputLoader::load_inputs(const RunTaskRequest& request, DoneCallback on_done) {
   on_done_ = std::move(on_done);
@@ -77,7 +73,7 @@ void InputLoader::start_reads() {
 void InputLoader::start_read(Read read) {
   ++running_count_;
   if (read.output) {
-    return scheduler_.submit_heavy_step(WorkGroup::kReads, [self = shared_from_this(), read] {
+    return Permit::submit_timed_step(memory_->get_permit(), [self = shared_from_this(), read] {
       Result<FetchOutputResponse> response = read.output->read_runs(
           read.request.partitions, read.request.first_run_index, /*skips_resident_runs=*/true);
       self->environment_.get_loop().post_task([self, read, response = std::move(response)] mutable {
@@ -95,8 +91,8 @@ void InputLoader::start_read(Read read) {
 void InputLoader::handle_response(Read read, Result<FetchOutputResponse> response) {
   if (!on_done_) return;
   if (!response) return fail_load(std::move(response).error(), std::move(read.address));
-  scheduler_.submit_heavy_step(
-      WorkGroup::kReads,
+  Permit::submit_timed_step(
+      memory_->get_permit(),
       [self = shared_from_this(), read, memory = memory_, runs = std::move(response->runs)] {
         self->decode_runs(read, runs, *memory);
       });

@@ -27,7 +27,7 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
 
   /// `memory` gets the decoded runs, and its reservation must cover one fetch. Further fetches run
   /// beside that one only with spare memory.
-  InputLoader(WorkScheduler& scheduler, OutputStore& store, PeerFetcher& peers,
+  InputLoader(Environment& environment, OutputStore& store, PeerFetcher& peers,
               std::shared_ptr<TaskMemory> memory);
 
   /// `on_done` may run inside this call. It gets kCancelled if the permit is cancelled.
@@ -54,7 +54,6 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   void fail_load(Error error, Address failed_source = {});
   void finish_load(Outcome outcome);
 
-  WorkScheduler& scheduler_;
   Environment& environment_;
   OutputStore& store_;
   PeerFetcher& peers_;

@@ -49,7 +49,8 @@ class TaskJob final : public ReadJob {
       : ReadJob(resources, std::move(input), TaskPriority::kShortScan),
         task_resources_(task_resources),
         task_(std::move(task)),
-        output_(std::make_shared<TaskOutput>(resources.scheduler, task_resources.output_bytes,
+        output_(std::make_shared<TaskOutput>(resources.scheduler, get_permit().get_resource_group(),
+                                             task_resources.output_bytes,
                                              task_resources.spill_directory)) {}
 
  private:
@@ -238,6 +239,8 @@ Result<std::string> TaskJob::encode_response() {
   response.output =
       output_->make_summary(std::min(task_.request.max_inline_bytes, kMaxInlineBytes));
   if (response.output.is_kept) {
+    // The fetches continue in the class of the task.
+    output_->get_fetch_permit()->add_cpu_time(get_cpu_time());
     // This precedes the response, and follows a cancellation that the loop has already seen.
     get_resources().environment.get_loop().post_task(
         [&outputs = task_resources_.outputs, call_token = input.call_token,

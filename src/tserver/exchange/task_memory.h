@@ -8,6 +8,9 @@
 
 namespace nyala {
 
+/// A heavy query has many tasks, of which few would reach the default.
+inline constexpr Duration kMaxLightTaskCpuTime = std::chrono::milliseconds(2);
+
 /// The limit on the resident outputs together, and on the fetched inputs and the state of one task.
 inline size_t get_max_task_bytes(const WorkScheduler& scheduler) {
   return scheduler.get_memory().get_limit_bytes() / 4;

@@ -19,8 +19,12 @@ class TaskOutput {
   /// The memory of all outputs of a server.
   using TotalBytes = std::shared_ptr<std::atomic<size_t>>;
 
-  TaskOutput(WorkScheduler& scheduler, TotalBytes total_bytes, SpillDirectory& directory)
-      : permit_(scheduler, {.max_light_cpu_time = {}}),
+  TaskOutput(WorkScheduler& scheduler, const ResourceGroup& resource_group, TotalBytes total_bytes,
+             SpillDirectory& directory)
+      : permit_(scheduler, {.max_light_cpu_time = {}, .resource_group = resource_group}),
+        fetch_permit_(std::make_shared<Permit>(
+            scheduler, PermitOptions{.max_light_cpu_time = kMaxLightTaskCpuTime,
+                                     .resource_group = resource_group})),
         total_bytes_(std::move(total_bytes)),
         max_total_bytes_(get_max_task_bytes(scheduler)),
         file_(directory.create_file()) {}
@@ -34,6 +38,8 @@ class TaskOutput {
   /// Returns the runs that are in memory, without a copy.
   std::vector<RunSlice> list_resident_slices(PartitionRange partitions) const;
   bool has_spilled_runs() const { return spilled_bytes_ > 0; }
+  /// For the steps that call read_runs for other servers. It has no memory.
+  const std::shared_ptr<Permit>& get_fetch_permit() const { return fetch_permit_; }
   /// Encodes about a megabyte. May read from disk.
   Result<FetchOutputResponse> read_runs(PartitionRange partitions, uint64_t first_run_index,
                                         bool skips_resident_runs) const;
@@ -52,6 +58,7 @@ class TaskOutput {
 
   /// It has no reservation, and runs no step.
   Permit permit_;
+  const std::shared_ptr<Permit> fetch_permit_;
   const TotalBytes total_bytes_;
   const size_t max_total_bytes_;
   size_t resident_bytes_ = 0;

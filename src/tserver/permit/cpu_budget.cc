@@ -28,7 +28,15 @@ size_t CpuBudget::add_sample(const Sample& sample) {
       std::max(kTargetUtilization * cpu_count_ - other_cpu_count_, kMinHeavyShare * cpu_count_);
   credit_seconds_ = std::clamp(credit_seconds_ + budget * seconds - heavy_seconds, -kMaxDebtSeconds,
                                kMaxCreditSeconds);
-  return static_cast<size_t>(credit_seconds_ > 0 ? std::ceil(budget) : std::floor(budget));
+  if (credit_seconds_ <= 0) {
+    blocked_thread_count_ = 0;
+    return static_cast<size_t>(std::floor(budget));
+  }
+  const bool is_underused =
+      heavy_seconds / seconds < std::max(budget - 1, budget / 2) && sample.has_waiting_steps;
+  blocked_thread_count_ = std::clamp(blocked_thread_count_ + (is_underused ? 1 : -1), 0.0,
+                                     cpu_count_ - std::ceil(budget));
+  return static_cast<size_t>(std::ceil(budget) + blocked_thread_count_);
 }
 
 }  // namespace nyala

@@ -21,12 +21,15 @@ class CpuBudget {
     /// The CPU time of the process in that interval, and the part that heavy work has used.
     Duration process_time{};
     Duration heavy_time{};
+    /// At the end of the interval.
+    bool has_waiting_steps = false;
   };
 
   explicit CpuBudget(size_t cpu_count) : cpu_count_(static_cast<double>(cpu_count)) {}
 
   /// Returns the limit until the next sample. It alternates between the two integers next to the
-  /// budget, of which the lower may be 0.
+  /// budget, of which the lower may be 0. It is higher while the running steps leave the budget
+  /// unused, as when they wait for a disk, and others wait for their threads.
   size_t add_sample(const Sample& sample);
 
  private:
@@ -35,6 +38,8 @@ class CpuBudget {
   double other_cpu_count_ = 0;
   /// The budget that heavy work has not used, in seconds. It is negative after an excess.
   double credit_seconds_ = 0;
+  /// The threads that the limit has in addition to the budget.
+  double blocked_thread_count_ = 0;
 };
 
 }  // namespace nyala

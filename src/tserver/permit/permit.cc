@@ -29,7 +29,7 @@ WorkClass Permit::get_class() const {
 MonotonicTime Permit::get_due_time() const {
   const MonotonicTime due_time = start_time_.load() + kDueTimeFactor * get_expected_time();
   if (get_class() != WorkClass::kHeavy) return due_time;
-  // A backlog makes heavy work late, which must not put it before medium work.
+  // A backlog makes heavy work late, which must not put its file reads before those of medium work.
   return std::max(due_time, scheduler_.get_environment().get_loop().get_monotonic_time() +
                                 kDueTimeFactor * std::min(get_cpu_time(), kMaxMediumCpuTime));
 }
@@ -45,11 +45,24 @@ Result<void> Permit::check_deadline() const {
 }
 
 void Permit::submit_step(Task step) {
-  if (get_class() == WorkClass::kLight) {
-    return scheduler_.get_light_queue().submit_step(WorkGroup::kReads, get_due_time(),
-                                                    std::move(step));
+  const WorkClass work_class = get_class();
+  const WorkGroup group{
+      work_class == WorkClass::kHeavy ? WorkKind::kHeavyRead : WorkKind::kShortRead,
+      options_.resource_group};
+  if (work_class == WorkClass::kLight) {
+    return scheduler_.get_light_queue().submit_step(group, get_due_time(), std::move(step));
   }
-  scheduler_.submit_heavy_step(WorkGroup::kReads, get_due_time(), std::move(step));
+  scheduler_.submit_heavy_step(group, get_due_time(), std::move(step));
+}
+
+void Permit::submit_timed_step(std::shared_ptr<Permit> permit, Task step) {
+  Permit& target = *permit;
+  target.submit_step([permit = std::move(permit), step = std::move(step)] mutable {
+    const Executor& executor = permit->scheduler_.get_environment().get_executor();
+    const Duration start_time = executor.get_thread_cpu_time();
+    step();
+    permit->add_cpu_time(executor.get_thread_cpu_time() - start_time);
+  });
 }
 
 StepQueue& Permit::get_queue() const {

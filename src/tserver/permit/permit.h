@@ -13,8 +13,8 @@ namespace nyala {
 /// Follows from the CPU time that a permit has used, plus its estimate of the rest.
 enum class WorkClass : uint8_t {
   kLight,
-  /// It has an estimate below Permit::kMaxMediumCpuTime. It runs on the heavy threads, before heavy
-  /// work.
+  /// It has an estimate below Permit::kMaxMediumCpuTime. It runs on the heavy threads, with a
+  /// greater weight than heavy work.
   kMedium,
   kHeavy,
 };
@@ -35,6 +35,7 @@ struct PermitOptions {
   size_t request_bytes = 0;
   /// It may hold its memory while it waits for other servers, so that is never light.
   bool waits_for_inputs = false;
+  ResourceGroup resource_group;
 };
 
 /// Its memory is in the account of its class, except that work without an estimate counts as medium
@@ -51,12 +52,15 @@ class Permit {
   /// Steps run in this order: the permit's start, plus a multiple of its expected CPU time. So
   /// cheaper work overtakes it, but not indefinitely, and equal permits finish one after another.
   MonotonicTime get_due_time() const;
+  const ResourceGroup& get_resource_group() const { return options_.resource_group; }
   bool is_cancelled() const { return options_.call_token.expired(); }
   /// Errors: kCancelled and kTimedOut.
   Result<void> check_deadline() const;
 
   /// `step` should take about a millisecond.
   void submit_step(Task step);
+  /// The same, and adds the CPU time of `step` to the permit.
+  static void submit_timed_step(std::shared_ptr<Permit> permit, Task step);
   /// The queue of the next step.
   StepQueue& get_queue() const;
   /// The threads that further steps would get at once.

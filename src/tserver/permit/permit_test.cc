@@ -10,8 +10,10 @@ namespace nyala {
 namespace {
 
 using namespace std::chrono_literals;
-using enum WorkGroup;
 using testing::ElementsAre;
+
+constexpr WorkGroup kReads{WorkKind::kHeavyRead};
+constexpr WorkGroup kWrites{WorkKind::kBulkWrite};
 
 class PermitTest : public testing::Test {
  protected:
@@ -51,6 +53,16 @@ TEST_F(PermitTest, queue_alternates_between_groups_whatever_their_due_times_and_
   simulation_->run_for(10s);
   order_.resize(6);
   EXPECT_THAT(order_, ElementsAre(0, 1, 0, 1, 0, 1));
+}
+
+TEST_F(PermitTest, queue_divides_its_time_by_the_weights_of_resource_groups) {
+  for (int count = 0; count < 100; ++count) {
+    queue_.submit_step({WorkKind::kHeavyRead, {.id = 1, .cpu_weight = 100}}, {}, make_step(1));
+    queue_.submit_step({WorkKind::kHeavyRead, {.id = 2, .cpu_weight = 400}}, {}, make_step(2));
+  }
+  simulation_->run_for(10s);
+  order_.resize(100);
+  EXPECT_NEAR(std::ranges::count(order_, 1), 20, 1);
 }
 
 TEST_F(PermitTest, threads_of_later_steps_are_available) {
@@ -107,6 +119,32 @@ TEST_F(PermitTest, medium_step_precedes_a_heavy_one_that_is_long_overdue) {
   medium.submit_step(make_step(2));
   simulation_->run_for(10s);
   EXPECT_THAT(order_, ElementsAre(2, 1));
+}
+
+TEST_F(PermitTest, heavy_permit_gets_an_eighth_of_the_steps_beside_medium_ones) {
+  Permit heavy(scheduler_, {.call_token = call_token_});
+  heavy.add_cpu_time(1s);
+  Permit medium(scheduler_, {.call_token = call_token_});
+  medium.set_remaining_time(100ms);
+  for (int count = 0; count < 100; ++count) {
+    heavy.submit_step(make_step(1));
+    medium.submit_step(make_step(2));
+  }
+  simulation_->run_for(10s);
+  order_.resize(80);
+  EXPECT_NEAR(std::ranges::count(order_, 1), 10, 1);
+}
+
+TEST_F(PermitTest, timed_steps_make_a_permit_heavy) {
+  const auto permit =
+      std::make_shared<Permit>(scheduler_, PermitOptions{.max_light_cpu_time = 1ms});
+  scheduler_.get_heavy_queue().set_thread_limit(0);
+  for (int number = 0; permit->get_class() == WorkClass::kLight; ++number) {
+    Permit::submit_timed_step(permit, make_step(number));
+    simulation_->run_for(1s);
+    ASSERT_EQ(order_.size(), number + 1);
+  }
+  EXPECT_THAT(order_, ElementsAre(0, 1, 2, 3, 4));
 }
 
 TEST_F(PermitTest, wait_for_memory_ends_at_the_deadline) {

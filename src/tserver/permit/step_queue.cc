@@ -1,6 +1,7 @@
 #include "tserver/permit/step_queue.h"
 
 #include <algorithm>
+#include <ranges>
 #include <tuple>
 
 #include "io/read_limiter.h"
@@ -10,6 +11,10 @@ namespace {
 
 /// A step is charged this much when it starts, so that the threads do not all choose one group.
 constexpr Duration kMinStepTime = std::chrono::microseconds(100);
+
+double convert_to_virtual_time(Duration time, double weight) {
+  return std::chrono::duration<double>(time).count() / weight;
+}
 
 }  // namespace
 
@@ -31,7 +36,7 @@ size_t StepQueue::count_available_threads(MonotonicTime due_time) {
   const auto is_due = [&](MonotonicTime time) { return time <= due_time; };
   const std::scoped_lock lock(mutex_);
   size_t due_count = std::ranges::count_if(running_due_times_, is_due);
-  for (const Group& group : groups_) {
+  for (const Group& group : std::views::values(groups_)) {
     due_count += std::ranges::count_if(group.steps, is_due, &Step::due_time);
   }
   return thread_count - std::min(thread_count, due_count);
@@ -39,7 +44,9 @@ size_t StepQueue::count_available_threads(MonotonicTime due_time) {
 
 void StepQueue::submit_step(WorkGroup work_group, MonotonicTime due_time, Task step) {
   std::unique_lock lock(mutex_);
-  Group& group = groups_[std::to_underlying(work_group)];
+  Group& group = groups_[{work_group.kind, work_group.resource_group.id}];
+  group.weight = static_cast<double>(work_group.resource_group.cpu_weight) *
+                 (work_group.kind == WorkKind::kShortRead ? WorkGroup::kShortReadWeight : 1);
   if (group.steps.empty()) group.virtual_time = std::max(group.virtual_time, virtual_time_);
   group.steps.emplace_back(due_time, ++last_sequence_, std::move(step));
   std::ranges::push_heap(group.steps, is_later);
@@ -64,13 +71,27 @@ void StepQueue::dispatch_steps(std::unique_lock<std::mutex> lock) {
   }
 }
 
+StepQueue::Group& StepQueue::choose_group() {
+  Group* chosen = nullptr;
+  for (auto entry = groups_.begin(); entry != groups_.end();) {
+    Group& group = entry->second;
+    if (!group.steps.empty()) {
+      if (chosen == nullptr || group.virtual_time < chosen->virtual_time) chosen = &group;
+    } else if (group.running_count == 0 && group.virtual_time <= virtual_time_) {
+      entry = groups_.erase(entry);
+      continue;
+    }
+    ++entry;
+  }
+  return *chosen;
+}
+
 void StepQueue::run_first_step() {
   std::unique_lock lock(mutex_);
-  Group& group = *std::ranges::min_element(groups_, {}, [](const Group& candidate) {
-    return candidate.steps.empty() ? Duration::max() : candidate.virtual_time;
-  });
-  virtual_time_ = group.virtual_time;
-  group.virtual_time += kMinStepTime;
+  Group& group = choose_group();
+  virtual_time_ = std::max(virtual_time_, group.virtual_time);
+  group.virtual_time += convert_to_virtual_time(kMinStepTime, group.weight);
+  ++group.running_count;
   std::ranges::pop_heap(group.steps, is_later);
   Step step = std::move(group.steps.back());
   group.steps.pop_back();
@@ -86,7 +107,9 @@ void StepQueue::run_first_step() {
   const Duration run_time = environment_.get_loop().get_monotonic_time() - start_time;
 
   lock.lock();
-  group.virtual_time += std::max(run_time - kMinStepTime, Duration());
+  group.virtual_time +=
+      convert_to_virtual_time(std::max(run_time - kMinStepTime, Duration()), group.weight);
+  --group.running_count;
   running_due_times_.erase(std::ranges::find(running_due_times_, step.due_time));
   --step_count_;
   --dispatched_count_;

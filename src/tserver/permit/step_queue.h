@@ -1,8 +1,8 @@
 // Orders the steps of a server's permits, which the executor would run in order of submission.
 #pragma once
 
-#include <array>
 #include <atomic>
+#include <map>
 #include <mutex>
 #include <vector>
 
@@ -10,8 +10,26 @@
 
 namespace nyala {
 
-/// The groups that have waiting steps get equal shares of a queue's time.
-enum class WorkGroup : uint8_t { kReads, kWrites };
+struct ResourceGroup {
+  uint64_t id = 0;
+  /// Positive. Only its ratio to the weights of the other groups matters.
+  uint32_t cpu_weight = 100;
+};
+
+enum class WorkKind : uint8_t {
+  /// Light and medium reads. They have kShortReadWeight times the weight of each other kind.
+  kShortRead,
+  kHeavyRead,
+  kBulkWrite,
+};
+
+/// The groups that have waiting steps share a queue's time in proportion to their weights.
+struct WorkGroup {
+  static constexpr int kShortReadWeight = 7;
+
+  WorkKind kind = WorkKind::kShortRead;
+  ResourceGroup resource_group;
+};
 
 /// Within a group, it runs the step with the earliest due time first. Thread-safe.
 class StepQueue {
@@ -22,7 +40,7 @@ class StepQueue {
 
   void submit_step(WorkGroup group, MonotonicTime due_time, Task step);
   /// Requires that the executor has stopped.
-  void drop_steps() { groups_ = {}; }
+  void drop_steps() { groups_.clear(); }
   /// Sets how many steps may run at a time. While that is 0, none starts.
   void set_thread_limit(size_t thread_limit);
   /// The steps that wait for a thread.
@@ -44,14 +62,18 @@ class StepQueue {
   struct Group {
     /// A heap.
     std::vector<Step> steps;
-    /// The time of its steps, raised to virtual_time_ when it stops being idle.
-    Duration virtual_time{};
+    size_t running_count = 0;
+    double weight = 1;
+    /// The seconds of its steps over its weight, raised to virtual_time_ when it stops being idle.
+    double virtual_time = 0;
   };
 
   static bool is_later(const Step& left, const Step& right);
   size_t count_usable_threads() const;
   /// Passes as many steps to the executor as the limit allows, and releases `lock`.
   void dispatch_steps(std::unique_lock<std::mutex> lock);
+  /// Requires mutex_ and a waiting step.
+  Group& choose_group();
   void run_first_step();
 
   Environment& environment_;
@@ -62,9 +84,10 @@ class StepQueue {
   std::atomic<size_t> step_count_ = 0;
 
   std::mutex mutex_;  ///< Guards the members below.
-  std::array<Group, 2> groups_;
-  /// That of the group whose step has started last.
-  Duration virtual_time_{};
+  /// By kind and ResourceGroup::id. An idle group stays until virtual_time_ has reached its own.
+  std::map<std::pair<WorkKind, uint64_t>, Group> groups_;
+  /// The greatest at which a step has started.
+  double virtual_time_ = 0;
   std::vector<MonotonicTime> running_due_times_;
   /// The steps that the executor has, waiting or running.
   size_t dispatched_count_ = 0;

@@ -36,7 +36,10 @@ void WorkScheduler::submit_heavy_step(WorkGroup group, MonotonicTime due_time, T
 }
 
 void WorkScheduler::submit_bulk_write(Task step) {
-  if (has_recent_light_read()) return submit_heavy_step(WorkGroup::kWrites, std::move(step));
+  if (has_recent_light_read()) {
+    return submit_heavy_step({WorkKind::kBulkWrite}, environment_.get_loop().get_monotonic_time(),
+                             std::move(step));
+  }
   environment_.get_executor().submit_task(TaskPriority::kWrite, std::move(step));
 }
 
@@ -57,7 +60,8 @@ void WorkScheduler::update_thread_limit() {
         {.elapsed_time = take_increase(sample_time_, now),
          .process_time = take_increase(process_time_, executor.get_process_cpu_time()),
          .heavy_time =
-             take_increase(heavy_time_, executor.get_pool_cpu_time(TaskPriority::kLongScan))});
+             take_increase(heavy_time_, executor.get_pool_cpu_time(TaskPriority::kLongScan)),
+         .has_waiting_steps = heavy_queue_.get_waiting_count() != 0});
   }
   heavy_queue_.set_thread_limit(thread_limit);
   environment_.get_loop().start_timer(kUpdateInterval, [this] {

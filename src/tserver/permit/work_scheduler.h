@@ -32,10 +32,6 @@ class WorkScheduler {
   StepQueue& get_heavy_queue() { return heavy_queue_; }
 
   void submit_heavy_step(WorkGroup group, MonotonicTime due_time, Task step);
-  /// The same for a step that is due now, and whose memory another permit or account covers.
-  void submit_heavy_step(WorkGroup group, Task step) {
-    submit_heavy_step(group, environment_.get_loop().get_monotonic_time(), std::move(step));
-  }
 
   /// A heavy step while light reads keep arriving, and otherwise an ordinary write.
   void submit_bulk_write(Task step);

@@ -14,7 +14,7 @@ namespace {
 constexpr int kMaxRunTimeFactor = 8;
 constexpr Duration kMaxTaskCpuTime = std::chrono::milliseconds(2);
 /// Ends a task whose steps wait for the disk, and so use little CPU time.
-constexpr size_t kMaxTaskStepCount = 64;
+constexpr Duration kMaxTaskRunTime = std::chrono::milliseconds(10);
 constexpr size_t kBytesPerColumn = kMaxBlockRows * sizeof(int64_t);
 /// A block is in memory as read from its file, as decoded, and in intermediate values.
 constexpr size_t kBlockCopyCount = 3;
@@ -120,23 +120,31 @@ void ReadJob::submit_worker(WorkerState state) {
 }
 
 void ReadJob::run_worker(WorkerState state) {
-  // Reading this clock is a system call, so a job of one step does it only twice.
+  // Reading this clock is a system call, so a job of one step does it only three times.
   const Executor& executor = resources_.environment.get_executor();
   const Duration task_start = executor.get_thread_cpu_time();
-  Duration step_start = task_start;
+  Duration step_end = task_start;
+  const auto add_cpu_time = [&] {
+    const Duration step_start = std::exchange(step_end, executor.get_thread_cpu_time());
+    permit_->add_cpu_time(step_end - step_start);
+  };
+  const Duration max_elapsed_time = get_elapsed_time() + kMaxTaskRunTime;
   if (!state.worker) {
     Result<bool> is_started = start_first_worker(state);
     if (is_started.value_or(false) && state.worker) is_started = reserve_memory(state);
     if (!is_started) return finish_worker(std::move(state.worker), std::move(is_started));
     if (!*is_started) return;
   }
-  for (size_t step = 1;; ++step) {
+  while (true) {
     Result<bool> is_finished = run_step(state);
     const bool has_more_steps = !is_finished.value_or(true);
-    if (!has_more_steps) finish_worker(std::move(state.worker), std::move(is_finished));
-    const Duration step_end = executor.get_thread_cpu_time();
-    permit_->add_cpu_time(step_end - std::exchange(step_start, step_end));
-    if (has_more_steps && step < kMaxTaskStepCount && step_end - task_start < kMaxTaskCpuTime) {
+    add_cpu_time();
+    if (!has_more_steps) {
+      finish_worker(std::move(state.worker), std::move(is_finished));
+      add_cpu_time();
+    }
+    if (has_more_steps && step_end - task_start < kMaxTaskCpuTime &&
+        get_elapsed_time() < max_elapsed_time) {
       continue;
     }
     resources_.metrics.scan_cpu_seconds.Increment(convert_to_seconds(step_end - task_start));
