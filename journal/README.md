@@ -128,6 +128,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A server's own load is no slowness](design/stable-server-conditions.md)
 - [Admission of statements in a gateway](design/statement-admission.md)
 - [Storage hot paths](design/storage-hot-paths.md)
+- [Permanent IDs and storage generations](design/table-identity.md)
 - [Type changes, NOT NULL, validated checks and backfills](design/table-migrations.md)
 - [Tables without a primary key, table rewrites and dumps](design/tables-without-primary-key.md)
 - [Splitting tablets online](design/tablet-splits.md)

@@ -57,7 +57,7 @@ Result<std::unique_ptr<ImportRecord>> LocalImportRecord::open_record(
   std::error_code error;
   if (may_create) fs::create_directories(directory, error);
   if (error) return describe_failure(directory, error.value());
-  const uint64_t hash = hash_import(table, history.original_id, files);
+  const uint64_t hash = hash_import(table, history.permanent_id, files);
   const uint64_t name_hash = hash_import(table, fmt::format("{:?}", table.name), files) | 1;
   if (auto record = find_record_by_name(directory, name_hash, table, history)) return record;
   bool has_running_writer = false;

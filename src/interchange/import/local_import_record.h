@@ -13,8 +13,7 @@ namespace nyala {
 
 /// What identifies a table across its rewrites.
 struct TableLineage {
-  /// The table's ID before the rewrites that the masters have recorded.
-  TableId original_id;
+  TableId permanent_id;
   std::function<bool(TableId)> has_table;
 };
 

@@ -10,6 +10,7 @@
 #include "client/bulk_writer.h"
 #include "client/master_call.h"
 #include "client/routing/split_routes.h"
+#include "client/table_identity.h"
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
 #include "common/version_gate.h"
@@ -261,33 +262,19 @@ Result<void> load_atomically(ConnectOptions options, const ImportPlan& plan, Imp
                     result->rejected_row->outcome);
 }
 
-Result<pb::GetTableResponse> fetch_table_definition(BlockingClient& client, TableId table_id) {
-  pb::GetTableRequest request;
-  request.set_table_id(table_id.value);
-  return call_master(client, kGetTableMethod, request, client.get_options().client.default_timeout);
-}
-
-Result<TableLineage> fetch_table_lineage(BlockingClient& client, const Table& table) {
-  ASSIGN_OR_RETURN(const pb::GetTableResponse response, fetch_table_definition(client, table.id));
-  const uint64_t original_id = response.table().original_table_id();
-  return TableLineage{.original_id = original_id != 0 ? TableId{original_id} : table.id,
-                      .has_table = [&client](TableId id) {
-                        return fetch_table_definition(client, id).has_value();
-                      }};
-}
-
 /// Returns nullptr if no record can be stored.
 Result<std::unique_ptr<ImportRecord>> open_record(BlockingClient& client, const ImportPlan& plan,
                                                   const ProgressObserver& observer) {
-  ASSIGN_OR_RETURN(const TableLineage history, fetch_table_lineage(client, *plan.table));
+  ASSIGN_OR_RETURN(const TableId permanent_id, fetch_permanent_id(client, plan.table->id));
+  const TableLineage history{
+      permanent_id, [&client](TableId id) { return fetch_permanent_id(client, id).has_value(); }};
   const bool has_cluster_records =
       client.get_async_client().get_master_client().get_version_gate().is_feature_enabled(
           kImportRecordsFeature);
   auto record = LocalImportRecord::open_record(*plan.table, history, plan.files,
                                                /*may_create=*/!has_cluster_records);
   if (record && *record) return record;
-  if (has_cluster_records)
-    return open_cluster_record(client, history.original_id, plan.files, observer);
+  if (has_cluster_records) return open_cluster_record(client, permanent_id, plan.files, observer);
   observer.report_notice(fmt::format("a repetition of this import will not be recognized: {}",
                                      record.error().message));
   return nullptr;

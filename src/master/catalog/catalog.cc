@@ -16,6 +16,7 @@
 #include "master/catalog/table_rewrites.h"
 #include "protocol/ddl_entry.h"
 #include "protocol/master_conversion.h"
+#include "protocol/permanent_id.h"
 
 namespace nyala {
 namespace {
@@ -266,7 +267,7 @@ class Catalog::Transaction {
       inherit_removed_producers(*old_table, *table);
       if (change.create_table().has_original_table()) {
         table->mutable_definition()->set_original_table_id(
-            get_original_table_id(old_table->definition()).value);
+            get_permanent_id(old_table->definition()).value);
         record_former_table(*old_table, *table);
       }
       rewrites_.emplace_back(TableId{old_table->definition().table_id()}, table_id);

@@ -258,11 +258,6 @@ size_t count_voters(const pb::Membership& membership);
 /// Returns null if `server_id` is not a member.
 const pb::Member* find_member(const pb::Membership& membership, ServerId server_id);
 
-/// Returns the first table in the chain of rewrites that has led to `table`, which may be itself.
-inline TableId get_original_table_id(const pb::TableDefinition& table) {
-  return {table.original_table_id() != 0 ? table.original_table_id() : table.table_id()};
-}
-
 /// True if `membership`, from a log of `recovery_epoch`, follows the recorded one of `tablet`.
 bool is_membership_newer(const pb::Membership& membership, uint64_t recovery_epoch,
                          const pb::TabletRecord& tablet);

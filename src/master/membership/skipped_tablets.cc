@@ -6,6 +6,7 @@
 #include "master/catalog/table_change.h"
 #include "master/membership/table_adoption.h"
 #include "master/split/split_adoption.h"
+#include "protocol/permanent_id.h"
 
 namespace nyala {
 namespace {
@@ -62,13 +63,13 @@ class SkippedTabletPlanner {
     for (const TabletId tablet_id : unlisted.other_ids) {
       const auto& description = view_.get_tablet(tablet_id).description;
       if (description) {
-        ids_by_original_table[get_original_table_id(description->table())].push_back(tablet_id);
+        ids_by_original_table[get_permanent_id(description->table())].push_back(tablet_id);
       }
       is_complete_ &= request_description(tablet_id);
     }
     for (const pb::TableRecord& table : catalog_.get_tables() | std::views::values) {
       if (table.definition().is_staged()) continue;
-      const auto entry = ids_by_original_table.extract(get_original_table_id(table.definition()));
+      const auto entry = ids_by_original_table.extract(get_permanent_id(table.definition()));
       if (entry)
         plan_table(table, unlisted.descendant_ids[{table.definition().table_id()}], entry.mapped());
     }
