@@ -19,6 +19,10 @@ ScanMerger::ScanMerger(ScanMerger&&) noexcept = default;
 ScanMerger& ScanMerger::operator=(ScanMerger&&) noexcept = default;
 ScanMerger::~ScanMerger() = default;
 
+void ScanMerger::set_partial_limit(uint64_t limit) {
+  static_cast<exec::RowBuffer&>(*state_).set_partial_limit(limit);
+}
+
 Result<void> ScanMerger::add_partial_result(std::string_view partial_result) {
   return state_->merge_partial_result(partial_result);
 }
@@ -26,6 +30,10 @@ Result<void> ScanMerger::add_partial_result(std::string_view partial_result) {
 bool ScanMerger::is_limit_reached() const { return state_->is_limit_reached(); }
 
 std::optional<ScanPlan> ScanMerger::plan_next_round(const ScanPlan& plan) const {
+  if (!plan.is_aggregation) {
+    if (static_cast<exec::RowBuffer&>(*state_).is_result_exact()) return std::nullopt;
+    return plan;
+  }
   std::optional<ColumnBatch> candidate_keys;
   if (!plan.allows_group_pruning ||
       static_cast<const exec::AggregationState&>(*state_).is_result_exact(candidate_keys)) {

@@ -26,6 +26,10 @@ class ScanMerger {
   ScanMerger& operator=(ScanMerger&&) noexcept;
   ~ScanMerger();
 
+  /// Declares that the partial results are of the plan with the lower `limit`, which is above 0.
+  /// Requires sort keys without an aggregation, and plan_next_round.
+  void set_partial_limit(uint64_t limit);
+
   /// Adds a result of ScanExecutor::take_partial_result for the same plan, in any order. Each row
   /// of the table must be in one partial result only. Malformed bytes are a kCorruption error.
   Result<void> add_partial_result(std::string_view partial_result);
@@ -34,8 +38,8 @@ class ScanMerger {
   bool is_limit_reached() const;
 
   /// Call it after the last partial result, with the merger's plan. Returns nothing if take_result
-  /// is exact, as it always is without allows_group_pruning. Otherwise the result is that of the
-  /// returned plan, which does not allow pruning, on the same rows.
+  /// is exact, as it always is without allows_group_pruning and a partial limit. Otherwise the
+  /// result is that of the returned plan without those two, on the same rows.
   std::optional<ScanPlan> plan_next_round(const ScanPlan& plan) const;
 
   /// Returns the final rows, with the columns of get_output_types: finalized, sorted and limited.

@@ -36,6 +36,10 @@ auto* find_equality(auto& filter, const Schema& schema) {
   return term == terms.end() ? nullptr : &*term;
 }
 
+const Schema& get_schema(const ReadSettings& settings) {
+  return settings.plan->get_routes()->table->schema;
+}
+
 std::vector<Value> list_values(std::span<BatchedScan* const> members, const Schema& schema) {
   std::vector<Value> values;
   for (const BatchedScan* member : members)
@@ -76,13 +80,19 @@ std::optional<std::string> CombinedLookup::make_key(const ScanPlan& plan, const 
   return encode_scan_plan(combine_plans(plan, {Value()}, schema));
 }
 
-CombinedLookup::CombinedLookup(std::vector<BatchedScan*> members, const Schema& schema,
+CombinedLookup::CombinedLookup(Context& context, std::vector<BatchedScan*> members,
+                               const ReadSettings& settings,
                                const std::vector<RemoteTablet*>& tablets)
-    : members_(std::move(members)),
-      values_(list_values(members_, schema)),
+    : context_(context),
+      members_(std::move(members)),
+      values_(list_values(members_, get_schema(settings))),
       tablets_(tablets),
-      plan_(combine_plans(members_.front()->get_plan(), values_, schema)),
-      merger_(plan_) {}
+      plan_(combine_plans(members_.front()->get_plan(), values_, get_schema(settings))),
+      settings_(settings),
+      merger_(plan_) {
+  settings_.plan = std::make_shared<const BoundPlan>(settings.plan->get_routes(), plan_);
+  settings_.metadata = &metadata_;
+}
 
 void CombinedLookup::remove_member(const BatchMember& member) {
   std::ranges::replace_if(
@@ -96,11 +106,33 @@ void CombinedLookup::add_batched_result(const SharedBytes& partial_result) {
 void CombinedLookup::finish_batch(const Result<void>& result,
                                   std::vector<RemoteTablet*> omitted_tablets,
                                   const ScanTiming& timing, const ScanMetadata& metadata) {
+  metadata_ = metadata;
+  if (!result || has_failed_ || omitted_tablets.empty()) return finish_members(result, timing);
+  // Otherwise one slow server would turn each member into a request to every server.
+  calls_.emplace(context_, std::move(omitted_tablets), settings_,
+                 [this](const SharedBytes& partial_result) {
+                   return merger_.add_partial_result(partial_result.get_view());
+                 });
+  calls_->start_calls([this, timing](const Result<void>& status) {
+    // Any other error may be that of one member's rows.
+    const bool is_common_error =
+        !status && (status.error().code == ErrorCode::kTimedOut ||
+                    status.error().code == ErrorCode::kSnapshotNotConfirmed);
+    has_failed_ = !status;
+    ScanTiming last_timing = status ? calls_->get_timing() : ScanTiming{};
+    last_timing.retry_delay += timing.get_total_time();
+    finish_members(is_common_error ? status : Result<void>(), last_timing);
+  });
+}
+
+void CombinedLookup::finish_members(const Result<void>& result, const ScanTiming& timing) {
+  // The last member owns the batch, which owns this object.
+  const std::shared_ptr<CombinedLookup> self = shared_from_this();
   std::optional<ColumnBatch> rows;
   if (result && !has_failed_) {
     if (Result<ColumnBatch> merged = merger_.take_result()) rows = *std::move(merged);
   }
-  const bool is_complete = rows && omitted_tablets.empty() && rows->row_count < plan_.limit;
+  const bool is_complete = rows && rows->row_count < plan_.limit;
   for (auto [entry, value] : std::views::zip(members_, values_)) {
     BatchedScan* const member = std::exchange(entry, nullptr);
     if (member == nullptr) continue;
@@ -108,9 +140,9 @@ void CombinedLookup::finish_batch(const Result<void>& result,
     if (rows) member_rows = select_member_rows(*rows, value, member->get_plan());
     if (is_complete || member_rows.row_count == member->get_plan().limit) {
       member->set_final_rows(std::move(member_rows));
-      member->finish_batch(result, {}, timing, metadata);
+      member->finish_batch(result, {}, timing, metadata_);
     } else {
-      member->finish_batch(result, tablets_, timing, metadata);
+      member->finish_batch(result, tablets_, timing, metadata_);
     }
   }
 }

@@ -11,7 +11,8 @@
 namespace nyala::client_internal {
 
 /// A further value costs a server a tenth of a further plan.
-class CombinedLookup final : public BatchMember {
+class CombinedLookup final : public BatchMember,
+                             public std::enable_shared_from_this<CombinedLookup> {
  public:
   static constexpr size_t kMaxMemberCount = 32;
 
@@ -19,19 +20,24 @@ class CombinedLookup final : public BatchMember {
   /// an indexed column equals a constant. Plans that differ only in that have equal keys.
   static std::optional<std::string> make_key(const ScanPlan& plan, const Schema& schema);
 
-  /// `members` have equal keys, and read `tablets`, which must outlive the object.
-  CombinedLookup(std::vector<BatchedScan*> members, const Schema& schema,
+  /// `members` have equal keys, and read `tablets`, which must outlive the object, with `settings`
+  /// but for its plan.
+  CombinedLookup(Context& context, std::vector<BatchedScan*> members, const ReadSettings& settings,
                  const std::vector<RemoteTablet*>& tablets);
 
   void remove_member(const BatchMember& member);
 
-  const ScanPlan& get_plan() const { return plan_; }
+  const SharedBytes& get_encoded_plan() const { return settings_.plan->get_encoded_plan(); }
   void add_batched_result(const SharedBytes& partial_result) override;
-  /// A member whose rows may be incomplete must read all tablets again.
+  /// It reads the omitted tablets itself. A member whose rows may be incomplete even then must read
+  /// all tablets again.
   void finish_batch(const Result<void>& result, std::vector<RemoteTablet*> omitted_tablets,
                     const ScanTiming& timing, const ScanMetadata& metadata) override;
 
  private:
+  void finish_members(const Result<void>& result, const ScanTiming& timing);
+
+  Context& context_;
   /// Null once it has been removed.
   std::vector<BatchedScan*> members_;
   /// Parallel to members_.
@@ -39,8 +45,11 @@ class CombinedLookup final : public BatchMember {
   const std::vector<RemoteTablet*>& tablets_;
   /// Has an IN list instead of the equality, and its column as a further projection.
   const ScanPlan plan_;
+  ReadSettings settings_;
+  ScanMetadata metadata_;
   ScanMerger merger_;
   bool has_failed_ = false;
+  std::optional<PartialResultRead> calls_;
 };
 
 }  // namespace nyala::client_internal

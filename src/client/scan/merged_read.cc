@@ -17,12 +17,13 @@ bool is_batchable_plan(const Context& context, const BoundPlan& plan) {
 }
 
 MergedRead::MergedRead(Context& context, std::vector<RemoteTablet*> tablets,
-                       const ReadSettings& settings, const ScanPlan& plan)
+                       const ReadSettings& settings, const ScanPlan& plan,
+                       std::optional<uint64_t> partial_limit)
     : context_(context),
       tablets_(std::move(tablets)),
       settings_(settings),
       plan_(plan),
-      merger_(context, plan) {}
+      merger_(context, plan, partial_limit) {}
 
 MergedRead::~MergedRead() {
   if (batch_) batch_->remove_member(*this);

@@ -15,9 +15,10 @@ bool is_batchable_plan(const Context& context, const BoundPlan& plan);
 
 class MergedRead final : private BatchedScan {
  public:
-  /// `plan` must outlive the read.
+  /// `plan` must outlive the read. That of `settings` has `partial_limit` as its limit, if it is
+  /// set.
   MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
-             const ScanPlan& plan);
+             const ScanPlan& plan, std::optional<uint64_t> partial_limit);
   MergedRead(const MergedRead&) = delete;
   ~MergedRead();
 

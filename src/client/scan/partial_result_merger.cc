@@ -22,10 +22,13 @@ Result<MergedRows> merge_results(ScanMerger& merger, std::span<const SharedBytes
 
 }  // namespace
 
-PartialResultMerger::PartialResultMerger(Context& context, const ScanPlan& plan)
+PartialResultMerger::PartialResultMerger(Context& context, const ScanPlan& plan,
+                                         std::optional<uint64_t> partial_limit)
     : context_(context),
       plan_(plan),
-      merger_(std::make_unique<ScanMerger>(plan, context.options.max_merge_bytes)) {}
+      merger_(std::make_unique<ScanMerger>(plan, context.options.max_merge_bytes)) {
+  if (partial_limit) merger_->set_partial_limit(*partial_limit);
+}
 
 PartialResultMerger::~PartialResultMerger() {
   if (!is_offloaded_ || !merger_ || context_.is_closing) return;

@@ -26,8 +26,9 @@ struct MergedRows {
 /// Thread ownership: the context's event loop. At most one executor task uses its ScanMerger.
 class PartialResultMerger {
  public:
-  /// `plan` must outlive the merger.
-  PartialResultMerger(Context& context, const ScanPlan& plan);
+  /// `plan` must outlive the merger. See ScanMerger for `partial_limit`.
+  PartialResultMerger(Context& context, const ScanPlan& plan,
+                      std::optional<uint64_t> partial_limit);
   PartialResultMerger(const PartialResultMerger&) = delete;
   ~PartialResultMerger();
 

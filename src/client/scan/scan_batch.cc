@@ -5,7 +5,6 @@
 
 #include "client/context.h"
 #include "client/scan/combined_lookup.h"
-#include "exec/plan/plan_codec.h"
 #include "protocol/scan_batch_protocol.h"
 
 namespace nyala::client_internal {
@@ -68,9 +67,9 @@ void ScanBatch::combine_lookups() {
       if (group.size() == 1) continue;
       std::erase_if(entries_,
                     [&](const Entry& entry) { return std::ranges::contains(group, entry.member); });
-      CombinedLookup& lookup = *combined_lookups_.emplace_back(
-          std::make_unique<CombinedLookup>(std::vector(std::from_range, group), schema, tablets_));
-      entries_.push_back({&lookup, SharedBytes(encode_scan_plan(lookup.get_plan()))});
+      CombinedLookup& lookup = *combined_lookups_.emplace_back(std::make_shared<CombinedLookup>(
+          context_, std::vector(std::from_range, group), settings_, tablets_));
+      entries_.push_back({&lookup, lookup.get_encoded_plan()});
     }
   }
 }

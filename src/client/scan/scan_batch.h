@@ -71,7 +71,7 @@ class ScanBatch : public std::enable_shared_from_this<ScanBatch> {
   ReadSettings settings_;
   const std::vector<RemoteTablet*> tablets_;
   std::vector<Entry> entries_;
-  std::vector<std::unique_ptr<CombinedLookup>> combined_lookups_;
+  std::vector<std::shared_ptr<CombinedLookup>> combined_lookups_;
   ScanMetadata metadata_;
   std::optional<PartialResultRead> calls_;
 };

@@ -4,6 +4,7 @@
 
 #include "client/context.h"
 #include "client/outdated_handles.h"
+#include "client/scan/partial_limit.h"
 #include "client/scan/snapshot_coverage.h"
 #include "common/data/hidden_key.h"
 #include "exec/aggregate/top_groups.h"
@@ -340,7 +341,7 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
       return fail_scan(checked.error());
   }
   timestamp_ = timestamp;
-  const ReadSettings settings{
+  ReadSettings settings{
       bound_plan_,         snapshot_mode, timestamp,     options_.replica_preference,
       get_retry_timeout(), issued_,       is_new_query_, options_.changes,
       &metadata_};
@@ -359,7 +360,16 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
         [this](const Result<void>& result) { handle_stream_progress(result); });
     return;
   }
-  merged_read_ = std::make_unique<MergedRead>(context_, tablets_, settings, plan_);
+  const std::optional<uint64_t> partial_limit =
+      std::exchange(may_lower_limit_, false) && is_snapshot_fixed
+          ? choose_partial_limit(context_, plan_, *bound_plan_->get_routes()->table, tablets_)
+          : std::nullopt;
+  if (partial_limit) {
+    ScanPlan partial_plan = plan_;
+    partial_plan.limit = partial_limit;
+    settings.plan = std::make_shared<const BoundPlan>(bound_plan_->get_routes(), partial_plan);
+  }
+  merged_read_ = std::make_unique<MergedRead>(context_, tablets_, settings, plan_, partial_limit);
   merged_read_->start_calls([this](const Result<void>& result) { handle_merged_read(result); });
 }
 

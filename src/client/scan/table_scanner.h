@@ -87,6 +87,8 @@ class TableScanner final : public PollableScanner {
   /// The plan is an index lookup without a limit of its own. It streams if it reaches this one.
   bool has_tentative_limit_ = false;
   bool may_forward_ = false;
+  /// Only the first read has a partial limit.
+  bool may_lower_limit_ = true;
   Timestamp timestamp_;
   /// See ScanRequest for these two.
   IssuedTimestamp issued_;

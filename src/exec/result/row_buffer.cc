@@ -1,5 +1,6 @@
 #include "exec/result/row_buffer.h"
 
+#include <array>
 #include <numeric>
 
 #include "exec/expression/operand_operations.h"
@@ -64,6 +65,18 @@ void RowBuffer::sort_and_limit() {
   }
 }
 
+// The rows that a partial result omits do not precede its last one.
+bool RowBuffer::is_result_exact() {
+  if (last_rows_.row_count == 0) return true;
+  sort_and_limit();
+  if (rows_.row_count < limit_) return false;
+  const uint32_t first_row = find_first_rows(last_rows_, sort_keys_, 1).front();
+  ColumnBatch pair = make_empty_batch(types_);
+  append_rows(rows_, std::array{static_cast<uint32_t>(limit_ - 1)}, pair);
+  append_rows(last_rows_, std::array{first_row}, pair);
+  return find_first_rows(pair, sort_keys_, 1).front() == 0;
+}
+
 ColumnBatch RowBuffer::take_rows() {
   if (rows_.row_count == 0) return make_empty_batch(types_);
   if (!sort_keys_.empty()) sort_and_limit();
@@ -86,6 +99,10 @@ Result<void> RowBuffer::merge_state(ByteReader& reader) {
     return {};
   }
   if (batch.row_count == 0 && reader.is_at_end()) empty_state_ = state;
+  if (partial_limit_ && batch.row_count >= *partial_limit_) {
+    if (last_rows_.row_count == 0) last_rows_ = make_empty_batch(types_);
+    append_rows(batch, std::array{static_cast<uint32_t>(batch.row_count - 1)}, last_rows_);
+  }
   const uint64_t row_count = std::min<uint64_t>(batch.row_count, get_remaining_count());
   if (types_.empty()) {
     rows_.row_count += row_count;

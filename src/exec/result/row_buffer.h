@@ -23,6 +23,10 @@ class RowBuffer final : public ResultState {
   /// If set, `limit` rows have a first sort key that is not after this value, which may be NULL.
   const std::optional<Value>& get_threshold() const { return threshold_; }
 
+  /// See ScanMerger for these two.
+  void set_partial_limit(uint64_t limit) { partial_limit_ = limit; }
+  bool is_result_exact();
+
   ColumnBatch take_rows();
   Result<ColumnBatch> take_result() override { return take_rows(); }
   bool is_limit_reached() const override { return get_remaining_count() == 0; }
@@ -43,6 +47,9 @@ class RowBuffer final : public ResultState {
   /// It has no columns until it has rows, so that an idle buffer costs nothing.
   ColumnBatch rows_;
   std::optional<Value> threshold_;
+  std::optional<uint64_t> partial_limit_;
+  /// The last row of each partial result that has reached partial_limit_.
+  ColumnBatch last_rows_;
   /// A valid state without rows, which most servers return for a lookup. It is decoded only once.
   std::string empty_state_;
 };

@@ -87,9 +87,16 @@ Result<std::vector<std::string>> compute_partial_results(const ScanPlan& plan, c
 }
 
 Result<std::vector<Row>> run_scan(const ScanPlan& plan, const Table& table, ScanOptions options) {
-  ASSIGN_OR_RETURN(const auto partial_results, compute_partial_results(plan, table, options));
   Random random(options.seed);
   ScanMerger merger(plan, options.memory_limit_bytes);
+  ScanPlan partial_plan = plan;
+  if (!plan.is_aggregation && !plan.sort_keys.empty() && plan.limit > 1U &&
+      std::exchange(options.may_lower_limit, false) && random.draw_bool(0.5)) {
+    partial_plan.limit = 1 + random.draw_below(*plan.limit - 1);
+    merger.set_partial_limit(*partial_plan.limit);
+  }
+  ASSIGN_OR_RETURN(const auto partial_results,
+                   compute_partial_results(partial_plan, table, options));
   std::vector<Row> rows;
   for (const std::string& partial_result : partial_results) {
     if (merger.is_limit_reached()) break;

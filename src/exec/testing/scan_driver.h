@@ -22,6 +22,8 @@ struct ScanOptions {
   bool has_statistics = true;
   size_t memory_limit_bytes = ScanExecutor::kUnlimited;
   std::optional<BlockScanSetup> block_scan;
+  /// Lets run_scan use ScanMerger::set_partial_limit.
+  bool may_lower_limit = true;
 };
 
 /// Checks that `batch` has the outputs of `plan`.

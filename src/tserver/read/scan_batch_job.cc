@@ -7,7 +7,7 @@ namespace {
 
 /// A plan that needs more is left to a request of its own, for which the others do not wait.
 constexpr Duration kMaxPlanCpuTime = std::chrono::milliseconds(3);
-constexpr size_t kMaxResultBytes = 64 << 10;
+constexpr size_t kMaxPlanResultBytes = 64 << 10;
 constexpr size_t kMaxResponseBytes = 1 << 20;
 
 /// It has no worker. The outcomes of its plans' jobs arrive on the event loop.
@@ -49,7 +49,7 @@ Result<std::unique_ptr<ReadWorker>> ScanBatchJob::prepare_job() {
 
 void ScanBatchJob::handle_outcome(size_t plan_index, Result<std::string> encoded_response) {
   const size_t size_bytes = encoded_response ? encoded_response->size() : SIZE_MAX;
-  if (size_bytes <= kMaxResultBytes && result_bytes_ + size_bytes <= kMaxResponseBytes &&
+  if (size_bytes <= kMaxPlanResultBytes && result_bytes_ + size_bytes <= kMaxResponseBytes &&
       !get_resources().environment.should_inject_fault("tserver.omit_batched_result")) {
     auto response = decode_message<ScanResponse>(SharedBytes(*std::move(encoded_response)));
     if (response && response->errors.empty()) {

@@ -112,6 +112,24 @@ TEST_F(ScanBatchTest, combined_lookups_return_their_own_rows_up_to_their_limit) 
   }
 }
 
+TEST_F(ScanBatchTest, omitted_combined_lookup_is_repeated_as_one_plan) {
+  load_table();
+  const Snapshot snapshot = get_latest_snapshot();
+  const uint64_t call_count = count_calls([&] {
+    // The rows with the count 1 make each server's result too large for a batch.
+    for (int64_t count = 1; count <= kRareCount; ++count) {
+      ScanPlan plan = make_lookup(count);
+      plan.projections.resize(100, auto(plan.projections[0]));
+      plan.limit = 1000;
+      start_scan(count, plan, {.snapshot = snapshot});
+    }
+    EXPECT_EQ(wait_for_rows(1).size(), 1000);
+    for (int64_t count = 2; count <= kRareCount; ++count)
+      EXPECT_EQ(wait_for_rows(count), make_counts(count - 2, count - 1, count));
+  });
+  EXPECT_EQ(call_count, 2 * cluster_options_.tserver_count);
+}
+
 TEST_F(ScanBatchTest, lookups_with_other_conditions_are_not_combined) {
   load_table();
   for (int64_t key = 0; key < kRareCount; ++key) {
