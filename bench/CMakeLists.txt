@@ -11,6 +11,9 @@ endforeach()
 add_executable(client_rates client_rates.cc)
 target_link_libraries(client_rates PRIVATE nyala_allocator nyala_client)
 
+add_executable(server_share server_share.cc)
+target_link_libraries(server_share PRIVATE nyala_allocator nyala_client nyala_workload)
+
 add_executable(python_baseline python_baseline.cc)
 target_link_libraries(python_baseline PRIVATE nyala_allocator nyala_interchange)
 

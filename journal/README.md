@@ -83,6 +83,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Driver batches of one-row statements](design/pipelined-writes.md)
 - [Misplaced tablets, and the capacity of a copy's target](design/placement-repair.md)
 - [Translating PostgreSQL's plans into distributed queries](design/plan-translation.md)
+- [The portal's load on one server](design/portal-loads.md)
 - [The portal's warm-up and overload](design/portal-warm-up-and-overload.md)
 - [Pushdown that may fail](design/pushdown-fallback.md)
 - [Private libraries for the Python module](design/python-library-isolation.md)

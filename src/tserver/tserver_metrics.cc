@@ -31,7 +31,7 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
       scan_cpu_seconds(get_counter(registry, "nyala_scan_cpu_seconds_total",
                                    "CPU time of scans, row stream chunks and checksums")),
       warming_scans(get_counter(registry, "nyala_warming_scans_total",
-                                "Scans repeated on followers to keep their pages cached")),
+                                "Background scans that keep pages and indexes cached")),
       cancelled_scans(
           get_counter(registry, "nyala_cancelled_scans_total",
                       "Reads abandoned after a timeout, cancellation or disconnection")),

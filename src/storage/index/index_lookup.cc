@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <cstring>
 
+#include "storage/index_loading.h"
+#include "storage/read/snapshot_directory.h"
+
 namespace nyala::storage {
 namespace {
 
@@ -116,33 +119,23 @@ Result<void> load_chunk_table(StoreState& state, StoreLock& lock, CachedRun& cac
   return {};
 }
 
-/// Returns false if it would have to read a file despite kCachedOnly.
-Result<bool> search_run(StoreState& state, StoreLock& lock, CachedRun& cached,
-                        const IndexSearch& search, IndexMatches& matches) {
-  const bool may_block = search.access == IndexAccess::kMayBlock;
-  if (cached.chunks.empty() && !may_block) return false;
-  RETURN_IF_ERROR(load_chunk_table(state, lock, cached));
-  cached.usage.record_use();
+/// Searches and caches `chunks`, and all other absent ones if `loads_run`. Requires the chunk
+/// table.
+Result<void> read_chunks(StoreState& state, StoreLock& lock, CachedRun& cached,
+                         std::vector<MissingChunk> chunks, bool loads_run, uint32_t rowset_index,
+                         IndexMatches& matches) {
   const size_t chunk_count = cached.chunks.size();
-  std::vector<MissingChunk> chunks = search_cached_chunks(cached, search, matches);
-  if (chunks.empty()) return true;
-  if (!may_block) return false;
-  // Concurrent lookups read single chunks meanwhile, and so each reaches a different run to load.
-  cached.missed_chunk_count += chunks.size();
-  const bool loads_run = cached.missed_chunk_count >= kMaxMissedChunkCount && !cached.is_loading &&
-                         state.context.has_spare_cache();
-  if (loads_run) {
-    chunks = list_absent_chunks(cached, std::move(chunks));
-    cached.is_loading = true;
-  }
+  if (loads_run) chunks = list_absent_chunks(cached, std::move(chunks));
+  if (chunks.empty()) return {};
+  cached.is_loading |= loads_run;
   const Result<void> searched = run_unlocked(lock, [&] {
-    return search_missing_chunks(state.context, cached.run, chunks, chunk_count,
-                                 search.rowset_index, matches);
+    return search_missing_chunks(state.context, cached.run, chunks, chunk_count, rowset_index,
+                                 matches);
   });
   if (loads_run) cached.is_loading = false;
   RETURN_IF_ERROR(searched);
   // The table may have been evicted meanwhile.
-  if (cached.chunks.empty()) return true;
+  if (cached.chunks.empty()) return {};
   size_t size_bytes = cached.charge.get_bytes();
   for (MissingChunk& chunk : chunks) {
     std::unique_ptr<char[]>& bytes = cached.chunks[chunk.chunk_index].bytes;
@@ -151,7 +144,35 @@ Result<bool> search_run(StoreState& state, StoreLock& lock, CachedRun& cached,
     size_bytes += get_allocation_size(chunk.location.entry_count * cached.run.get_entry_bytes());
   }
   cached.charge.set_bytes(size_bytes);
+  return {};
+}
+
+/// Returns false if it would have to read a file despite kCachedOnly.
+Result<bool> search_run(StoreState& state, StoreLock& lock, CachedRun& cached,
+                        const IndexSearch& search, IndexMatches& matches) {
+  const bool may_block = search.access == IndexAccess::kMayBlock;
+  if (cached.chunks.empty() && !may_block) return false;
+  RETURN_IF_ERROR(load_chunk_table(state, lock, cached));
+  cached.usage.record_use();
+  std::vector<MissingChunk> chunks = search_cached_chunks(cached, search, matches);
+  if (chunks.empty()) return true;
+  if (!may_block) return false;
+  // Concurrent lookups read single chunks meanwhile, and so each reaches a different run to load.
+  cached.missed_chunk_count += chunks.size();
+  const bool loads_run = cached.missed_chunk_count >= kMaxMissedChunkCount && !cached.is_loading &&
+                         state.context.has_spare_cache();
+  RETURN_IF_ERROR(
+      read_chunks(state, lock, cached, std::move(chunks), loads_run, search.rowset_index, matches));
   return true;
+}
+
+Result<void> load_run(StoreState& state, StoreLock& lock, CachedRun& cached) {
+  cached.usage.record_use();
+  if (!state.context.has_spare_cache()) return {};
+  RETURN_IF_ERROR(load_chunk_table(state, lock, cached));
+  if (cached.is_loading) return {};
+  IndexMatches unused;
+  return read_chunks(state, lock, cached, {}, /*loads_run=*/true, 0, unused);
 }
 
 }  // namespace
@@ -210,3 +231,21 @@ void prefetch_index_entries(const Snapshot& snapshot, std::span<const BlockRange
 }
 
 }  // namespace nyala::storage
+
+namespace nyala {
+
+void load_index(const BlockDirectory& directory, uint32_t rowset_index, ColumnId column) {
+  const auto* source = dynamic_cast<const storage::SnapshotDirectory*>(&directory);
+  if (source == nullptr) return;
+  const storage::Snapshot& snapshot = source->get_snapshot();
+  storage::StoreLock lock(snapshot.state->mutex);
+  const storage::RowsetIndex* index =
+      snapshot.version->get_rowsets()[rowset_index]->indexes.find_index(column);
+  if (index == nullptr) return;
+  // A flush may replace the runs while a read releases the mutex.
+  for (const auto& cached : std::array{index->get_base(), index->get_delta()}) {
+    if (cached != nullptr && !storage::load_run(*snapshot.state, lock, *cached)) return;
+  }
+}
+
+}  // namespace nyala

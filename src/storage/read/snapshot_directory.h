@@ -33,6 +33,7 @@ class SnapshotDirectory final : public BlockDirectory {
                      std::span<const ColumnId> columns) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
+  const Snapshot& get_snapshot() const { return *snapshot_; }
   const std::shared_ptr<const ColumnLayout>& get_layout() const { return snapshot_->layout; }
   size_t get_block_string_bytes() const { return snapshot_->get_block_string_bytes(); }
   size_t get_rowset_count() const { return snapshot_->version->get_rowsets().size(); }

@@ -153,7 +153,7 @@ void ReadService::wait_until_safe(std::vector<TabletId> tablet_ids, Timestamp ti
 void ReadService::handle_scan(const SharedBytes& encoded, RpcResponder responder) {
   Result<ScanRequest> request = decode_message<ScanRequest>(encoded);
   if (!request) return responder.send_error(request.error());
-  warmer_.observe_scan(*request);
+  warmer_.observe_scans(*request, {&request->plan, 1});
   auto create_job = [this, plan = request->plan](ReadInput input) {
     return create_scan_job(resources_, std::move(input), plan);
   };
@@ -172,8 +172,7 @@ void ReadService::handle_scan_batch(const SharedBytes& encoded, RpcResponder res
   if (!request) return responder.send_error(request.error());
   Result<BatchedPlans> batch = decode_message<BatchedPlans>(request->plan);
   if (!batch) return responder.send_error(batch.error());
-  request->plan = batch->plans.front();
-  warmer_.observe_scan(*request);
+  warmer_.observe_scans(*request, batch->plans);
   // The wait for the snapshot must not depend on the keys of one plan.
   request->plan = {};
   start_table_read(*std::move(request), std::move(responder),

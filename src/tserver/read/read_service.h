@@ -7,7 +7,7 @@
 #include <memory>
 
 #include "tserver/read/admission_service.h"
-#include "tserver/read/follower_warmer.h"
+#include "tserver/read/cache_warmer.h"
 #include "tserver/read/read_job.h"
 #include "tserver/tablet_registry.h"
 #include "tserver/timestamp/timestamp_source.h"
@@ -128,7 +128,7 @@ class ReadService {
   TimestampSource& timestamps_;
   ReadResources resources_;
   AdmissionService admission_;
-  FollowerWarmer warmer_;
+  CacheWarmer warmer_;
   std::list<RunningRead> running_reads_;
   RowStreams row_streams_;
   uint64_t started_count_ = 0;

@@ -16,7 +16,7 @@ From cluster version 7 on, [views are in the client](../../../design/client-view
 
 **Untried for the copies.**
 
-1. Keep copies for the follower tablets too, one per leader, as [warm followers](../../../../docs/internals/tablet-server.md#warm-followers) do for pages. The copies of `full` would then need 2.4 GB per server.
+1. Keep copies for the follower tablets too, one per leader, as [warm followers](../../../../docs/internals/tablet-server.md#warm-caches) do for pages. The copies of `full` would then need 2.4 GB per server.
 2. Keep the rows of an absent tablet until their memory is needed, instead of for 256 scans.
 3. Partition a copy by hash, so that several threads can extend it.
 
