@@ -76,12 +76,12 @@ void ScanBatch::combine_lookups() {
 
 void ScanBatch::send_requests() {
   std::erase_if(entries_, [](const Entry& entry) { return entry.member == nullptr; });
-  // A lone plan needs no limits on the servers.
+  if (entries_.size() > 1) combine_lookups();
+  // A lone plan needs no limits on the servers, and takes one task there instead of three.
   if (entries_.size() <= 1) {
     for (Entry& entry : entries_) entry.omitted_tablets = tablets_;
     return finish_members({});
   }
-  combine_lookups();
   const SharedBytes plans(encode_message(
       BatchedPlans{{std::from_range, entries_ | std::views::transform(&Entry::plan)}}));
   calls_.emplace(context_, tablets_, settings_, std::bind_front(&ScanBatch::add_results, this),

@@ -123,6 +123,8 @@ TEST_F(ScanBatchTest, omitted_combined_lookup_is_repeated_as_one_plan) {
       plan.limit = 1000;
       start_scan(count, plan, {.snapshot = snapshot});
     }
+    start_scan(-1, make_lookup(2), {.snapshot = snapshot});
+    EXPECT_EQ(wait_for_rows(-1), make_counts(0, 1, 2));
     EXPECT_EQ(wait_for_rows(1).size(), 1000);
     for (int64_t count = 2; count <= kRareCount; ++count)
       EXPECT_EQ(wait_for_rows(count), make_counts(count - 2, count - 1, count));
