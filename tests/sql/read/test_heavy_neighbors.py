@@ -1,7 +1,9 @@
 """Large partial results stay on the servers, and the statistics worker yields to DDL."""
 
+import json
+
 import psycopg
-from cluster_control import read_peak_resident_bytes, wait_until
+from cluster_control import read_peak_resident_bytes, sum_server_counter, wait_until
 from sql.statements import execute_statements
 
 
@@ -54,6 +56,36 @@ def test_ddl_cancels_the_statistics_worker(create_cluster):
     wait_until(lambda: session.execute(statistics_query).fetchone() == (1,))
     worker_query = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'nyala statistics worker'"
     assert session.execute(worker_query).fetchall() == [(worker_id,)]
+
+
+def test_first_sample_of_a_restarted_gateway_skips_blocks(create_cluster):
+    # From 8.4 million rows on, a sample reads half of the blocks.
+    row_count = 8_500_000
+    cluster = create_cluster(masters=1, tservers=1, memory_limit="1GiB")
+    execute_statements(
+        cluster.open_connection(),
+        "SET nyala.atomic_commit = off",
+        "CREATE TABLE events (id int PRIMARY KEY)",
+        f"INSERT INTO events SELECT generate_series(1, {row_count})",
+    )
+
+    def read_row_estimate():
+        (table,) = json.loads(cluster.run_command("tables", "--json").stdout)["tables"]
+        return int(table["statistics"]["row_count"])
+
+    wait_until(lambda: read_row_estimate() >= row_count)
+    cluster.stop_nodes("gateway-0")
+    wait_until(lambda: sum_server_counter(cluster, "nyala_running_scans") == 0)
+    initial_count = sum_server_counter(cluster, "nyala_scanned_rows_total")
+
+    cluster.start_nodes("gateway-0")
+
+    session = cluster.open_connection()
+    (start_time,) = session.execute("SELECT pg_postmaster_start_time()").fetchone()
+    query = "SELECT pg_stat_get_last_analyze_time('events'::regclass) > %s"
+    wait_until(lambda: session.execute(query, [start_time]).fetchone()[0])
+    scanned_count = sum_server_counter(cluster, "nyala_scanned_rows_total") - initial_count
+    assert row_count / 4 < scanned_count < row_count * 3 / 4
 
 
 def test_timeout_ends_a_distinct_count_in_each_phase(session):

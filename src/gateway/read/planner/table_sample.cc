@@ -1,6 +1,7 @@
 #include "gateway/read/planner/table_sample.h"
 
 #include <algorithm>
+#include <array>
 
 #include "common/data/hidden_key.h"
 #include "common/version_gate.h"
@@ -67,6 +68,8 @@ Result<TableSample> read_table_sample(const TableHandle& table, double row_count
         std::clamp(row_count / sampled_row_count, 1.0, kMaxSamplingFactor));
   };
   ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {}));
+  // A process learns the cluster version from a response, and this may be its first call.
+  RETURN_IF_ERROR(get_backend_client().get_latest_snapshot(std::array{SnapshotTarget{table}}));
   if (get_backend_client()
           .get_async_client()
           .get_master_client()
