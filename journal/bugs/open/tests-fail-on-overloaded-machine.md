@@ -9,11 +9,10 @@
 
 **Causes.** Not traced.
 
-- The first outcome is documented for a tablet that takes over a second to answer, as during a slow `fsync`. A takeover could also make one attempt ambiguous, which `StepFanOut` never forgets.
-  But eight runs in which each server stalled twice for 100 ms all gave 57014.
+- The first [is fixed](../fixed/transactions/interrupted-commit-keeps-retrying.md).
 - The second may be a priority inversion. Entries from 32 KiB on are applied in the [heavy queue](heavy-steps-delay-other-work.md), which gets only the CPU time that the dry runs of other tablets leave.
   The same queue is a suspect for [the slow writes beside heavy queries](full-size-overload.md).
 
-**Fix.** None was built.
+**Fix.** None was built for the second.
 
 **Test.** Those two, rarely.

@@ -128,8 +128,11 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
   }
   if (errors.empty()) return errors;
   last_error_time_ = context_.scheduler.get_time();
-  if (are_retries_stopped_ && !may_have_effect())
-    return make_error(ErrorCode::kCancelled, "the step has had no effect");
+  if (are_retries_stopped_ &&
+      (!may_have_effect() || last_error_->code == ErrorCode::kResourceExhausted)) {
+    // FanOut would repeat the step after a transient code, such as kCancelled.
+    return make_error(ErrorCode::kTransactionFenced, "the step is not repeated");
+  }
   return errors;
 }
 

@@ -32,8 +32,8 @@ class StepFanOut : public FanOut {
   bool has_ambiguous_call() const { return has_ambiguous_call_; }
   const std::optional<Error>& get_last_error() const { return last_error_; }
   MonotonicTime get_last_error_time() const { return last_error_time_; }
-  /// Makes the fan-out end with kCancelled at the next rejection that leaves the step without
-  /// effect.
+  /// Makes the fan-out end with kTransactionFenced at the next rejection that leaves the step
+  /// without effect, or that shows that the tablet will not accept a repetition soon.
   void stop_retries() { are_retries_stopped_ = true; }
 
  private:

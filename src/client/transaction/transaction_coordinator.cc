@@ -523,7 +523,25 @@ void TransactionCoordinator::execute_on_tablet() {
             });
 }
 
+void TransactionCoordinator::abort_execution() {
+  phase_ = Phase::kCommitting;
+  const auto accept_abort = [this](uint32_t position, TransactionReply& reply) -> Result<bool> {
+    call_->replies[position].state = reply.state;
+    return true;
+  };
+  send_step(buffer_.make_tablet_set(),
+            {.header = make_header(TransactionStep::kAbort), .accept_reply = accept_abort},
+            [this](const Result<void>& result) {
+              // The tablet's record of the abort also rejects a kExecute step that arrives later.
+              if (!result || call_->replies[0].state != kAborted) return send_commit();
+              is_attempt_open_ = false;
+              fail_call(std::unexpected(*call_->interruption));
+            });
+}
+
 void TransactionCoordinator::resolve_execution(const Error& cause) {
+  if (call_->interruption && !rejection_ && cause.code == ErrorCode::kTransactionFenced)
+    return abort_execution();
   const RemoteTablet& tablet = *buffer_.get_tablets()[0].tablet;
   const bool may_be_split = tablet.is_deleted ? tablet.is_split() : is_rejected_as_closed();
   if (!may_be_split) return finish_call(std::unexpected(make_unknown_error(cause)));

@@ -110,6 +110,9 @@ class TransactionCoordinator final : public Transaction {
   void execute_on_tablet();
   /// Continues after a kExecute step that may have had an effect has failed with `cause`.
   void resolve_execution(const Error& cause);
+  /// Aborts an interrupted kExecute step that may have an effect, unless the tablet has accepted
+  /// it.
+  void abort_execution();
   bool is_rejected_as_closed() const;
   /// Promises a commit timestamp near the expected time of the decision. Requires Call::issued.
   void choose_min_commit_time();

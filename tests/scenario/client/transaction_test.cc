@@ -694,6 +694,45 @@ TEST_F(TransactionTest, refuses_to_remove_tablets_without_a_catalog_change) {
   increment_rows(0, 30);
 }
 
+class LockedTabletTest : public TransactionTest {
+ protected:
+  /// Calls `inject_fault` during a commit that waits for the lock of DDL until its timeout.
+  void check_timeout_has_no_effect(const std::function<void()>& inject_fault) {
+    start_cluster(make_count_table(1));
+    increment_rows(0, 1);
+    std::unique_ptr<Transaction> lock = client_->create_transaction();
+    lock->lock_tablets(table_, kMaxTimestamp);
+    check_ok(commit_writes(*lock, {.only_reserves_tablets = true, .reservation_duration = 1min}));
+    get_simulation().run_for(1s);
+    const Committer& committer = start_commit(make_increments(0, 1), {.timeout = 1s});
+    inject_fault();
+    wait_until([&] { return committer.result.has_value(); });
+    ASSERT_FALSE(*committer.result);
+    EXPECT_EQ(committer.result->error().code, ErrorCode::kTimedOut)
+        << committer.result->error().message;
+    lock.reset();
+    get_simulation().run_for(5s);
+    EXPECT_EQ(check_ok(read_counts()), make_counts(0, 1, 1));
+  }
+};
+
+TEST_F(LockedTabletTest, reports_no_effect_if_a_request_is_unanswered_at_the_timeout) {
+  check_timeout_has_no_effect([&] {
+    get_simulation().run_for(700ms);
+    get_simulation().set_link_blocked("writer1", find_leader(0).get_host_name(), true);
+    get_simulation().run_for(320ms);
+    get_simulation().unblock_links();
+  });
+}
+
+TEST_F(LockedTabletTest, reports_no_effect_after_a_lost_request) {
+  check_timeout_has_no_effect([&] {
+    // Some of these resets hit a request that has no response yet.
+    for (size_t count = 0; count < 200; ++count, get_simulation().run_for(3ms))
+      get_simulation().reset_connections("writer1");
+  });
+}
+
 TEST_F(TransactionTest, reports_no_effect_if_a_tablet_has_no_majority) {
   start_cluster();
   increment_rows(0, 30);
