@@ -76,6 +76,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The cost of a one-row log entry](design/one-row-entries.md)
 - [Opening a cluster version](design/opening-a-cluster-version.md)
 - [Which outages one ordinary fault causes](design/outage-triage.md)
+- [Overload control in the client](design/overload-control.md)
 - [Page faults set the tail latency](design/page-faults.md)
 - [Pageable metadata](design/pageable-metadata.md)
 - [PARTITION OF](design/partition-of.md)
@@ -205,7 +206,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [Limits of table locks between gateways (open)](bugs/open/limits-of-table-locks.md)
 - [Files that a split has linked count several times](bugs/open/linked-files-count-twice.md)
-- [Long scans and reads at a chosen timestamp bypass admission (open)](bugs/open/long-scans-bypass-admission.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A table serves without a missed range on unknown servers](bugs/open/missed-range-on-unknown-servers.md)
 - [Missed tablets that lose their majority cannot be recovered](bugs/open/missed-tablets-without-majority.md)

@@ -1,5 +1,7 @@
 # Queries under CPU overload
 
+[Overload control in the client](overload-control.md) has replaced this admission.
+
 ## Problem
 
 In the first 30-minute run, other jobs took most of the machine's CPU for six minutes. Queries fell 316 s

@@ -157,6 +157,7 @@ void Client::cancel_operation(OperationId operation) {
 ClientStatistics Client::get_statistics() const {
   ClientStatistics statistics = context_->statistics;
   statistics.call_count = context_->servers.get_call_count();
+  statistics.delayed_scan_count = context_->admission.get_delayed_count();
   statistics.last_confirmed_call = context_->servers.get_last_confirmed_call();
   statistics.catalog_commit_time = context_->servers.get_catalog_commit_time();
   return statistics;

@@ -6,6 +6,7 @@
 #include <memory>
 #include <utility>
 
+#include "client/admission/read_admission.h"
 #include "client/client.h"
 #include "client/routing/router.h"
 #include "client/routing/server_pool.h"
@@ -122,11 +123,9 @@ struct Context {
   bool is_blocking = false;
   /// The loop serves many clients, so the executor merges the partial results of a large scan.
   bool offloads_large_results = false;
-  /// A server has delayed or rejected the last query that asked it, so scans of several tablets
-  /// start with an AdmissionRound.
-  bool are_queries_delayed = false;
   ClientStatistics statistics;
   Scheduler scheduler;
+  ReadAdmission admission{scheduler};
   ClusterClock clock;
   MasterClient master;
   ServerPool servers;

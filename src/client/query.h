@@ -33,6 +33,8 @@ struct QueryOptions {
   /// A larger result is a kLimitExceeded error.
   size_t max_result_bytes = 1 << 30;
   QueryThresholds thresholds;
+  /// See ScanOptions.
+  bool may_reject = false;
 };
 
 /// A stage is a part of the plan whose tasks ran in parallel, and whose output was measured.

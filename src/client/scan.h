@@ -81,9 +81,9 @@ struct ScanOptions {
   /// their labels as a further, last column. The changes of one key are in one batch. The plan
   /// cannot aggregate or sort. kSnapshotTooOld if the earlier snapshot is no longer readable.
   std::optional<ChangeSelection> changes;
-  /// How long the query has waited in the caller's own queue. It counts toward the wait beyond
-  /// which an overloaded server rejects a scan of the latest snapshot.
-  Duration queue_wait{};
+  /// Under overload, the scan may fail with kResourceExhausted before its first row, instead of
+  /// waiting. The default is true for the latest snapshot, and false for a given one.
+  std::optional<bool> may_reject;
   /// The plan probably returns many megabytes, which should not pass through a shared client.
   bool expects_large_result = false;
   /// If false, the client's views neither answer the scan nor count it.

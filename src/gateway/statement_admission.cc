@@ -147,7 +147,6 @@ void wait_for_slot(uint64_t ticket, bool may_reject) {
     CHECK_FOR_INTERRUPTS();
     if ((events & WL_TIMEOUT) != 0) release_expired_slots();
   }
-  get_session_context().admission_wait = Clock::now() - start_time;
 }
 
 }  // namespace
@@ -161,7 +160,7 @@ void acquire_statement_slot(const Node* query) {
   if (state.wait_event == 0) state.wait_event = WaitEventExtensionNew("NyalaAdmission");
   if (is_queue_full() && is_rejectable(query)) reject_query();
   const uint64_t ticket = state.next_ticket++;
-  get_session_context().admission_wait = {};
+  get_session_context().is_request_rejectable = is_rejectable(query);
   if (get_position(ticket) > 0) {
     PG_ENSURE_ERROR_CLEANUP(cancel_wait, 0);
     wait_for_slot(ticket, is_rejectable(query));
@@ -170,6 +169,12 @@ void acquire_statement_slot(const Node* query) {
   // An earlier session with this number may have exited with its slot.
   if (state.start_times[MyProcNumber].exchange(Clock::now()) != Clock::time_point())
     release_ticket();
+}
+
+bool may_reject_reads(const EState* statement) {
+  const SessionContext& session = get_session_context();
+  return session.is_admitted && session.is_request_rejectable &&
+         is_rejectable(reinterpret_cast<const Node*>(statement->es_plannedstmt));
 }
 
 void release_statement_slot() {

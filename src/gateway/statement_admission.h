@@ -40,6 +40,8 @@ struct AdmissionState {
 /// A cancellation ends the wait with its error. `query` is the session's Query or PlannedStmt, or
 /// null. If it only reads tables, outside a transaction block, a long wait gives SQLSTATE 53000.
 void acquire_statement_slot(const Node* query);
+/// True if the cluster's overload may fail a read of the running `statement` with SQLSTATE 53000.
+bool may_reject_reads(const EState* statement);
 /// Raises no error.
 void release_statement_slot();
 

@@ -39,7 +39,7 @@ inline constexpr RpcMethod kCheckVersionMethod{107};
 ///   kResourceExhausted  Retry after retry_delay. So does kDiskFull.
 ///   kTimedOut           The request's timeout passed. A write may still apply.
 ///   kOutcomeUnknown     Leadership was lost after the append. A write may still apply.
-///   kSnapshotNotConfirmed  See SnapshotMode::kLatest and ScanRequest::is_new_query.
+///   kSnapshotNotConfirmed  See SnapshotMode::kLatest.
 ///   kSnapshotTooOld     This replica has discarded the history.
 ///   kSchemaMismatch     The client's table definition is stale: reload it.
 ///   kInvalidArgument, kLimitExceeded  Permanent.
@@ -171,7 +171,7 @@ struct WriteResponse {
 struct LatestSnapshotRequest {
   Duration timeout{};
   std::vector<TabletId> tablets;
-  /// Scans will follow, so an overloaded server delays the request before `timeout` starts.
+  /// Ignored. An overloaded server of 0.6.0 delays a request that has it.
   bool is_for_query = false;
 };
 
@@ -226,8 +226,7 @@ struct SnapshotLeaseResponse {
 enum class SnapshotMode : uint8_t {
   /// Any replica serves `timestamp`, after waiting until it is safe.
   kAtTimestamp = 1,
-  /// The leader fetches one timestamp for all covered tablets. An overloaded server gives
-  /// kSnapshotNotConfirmed for several tablets.
+  /// The leader fetches one timestamp for all covered tablets.
   kLatest,
 };
 
@@ -244,8 +243,7 @@ struct ScanRequest {
   std::vector<TabletId> tablets;
   /// The fetch that returned `timestamp`. Empty if the user or a leader chose it.
   IssuedTimestamp issued;
-  /// The client can still choose a later snapshot, so an overloaded server gives
-  /// kSnapshotNotConfirmed.
+  /// Ignored. An overloaded server of 0.6.0 rejects a request that has it.
   bool is_new_query = false;
 };
 

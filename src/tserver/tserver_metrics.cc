@@ -37,8 +37,6 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
                       "Reads abandoned after a timeout, cancellation or disconnection")),
       rejected_scans(get_counter(registry, "nyala_rejected_scans_total",
                                  "Reads rejected for lack of memory or queue space")),
-      delayed_queries(get_counter(registry, "nyala_delayed_queries_total",
-                                  "Queries that waited for their snapshot because of overload")),
       running_scans(get_gauge(registry, "nyala_running_scans",
                               "Reads that are waiting for their snapshot, queued or running")),
       scan_latency(get_latency_histogram(registry, "nyala_scan_seconds",

@@ -28,7 +28,6 @@ struct TabletServerMetrics {
   prometheus::Counter& warming_scans;
   prometheus::Counter& cancelled_scans;
   prometheus::Counter& rejected_scans;
-  prometheus::Counter& delayed_queries;
   prometheus::Gauge& running_scans;
   prometheus::Histogram& scan_latency;
   prometheus::Histogram& safe_time_wait;

@@ -129,7 +129,8 @@ class DistributingScanner final : public PollableScanner {
         context_, std::vector{table_}, make_query_plan(plan_),
         QueryOptions{.snapshot = snapshot,
                      .is_snapshot_leased = options_.snapshot && options_.is_snapshot_leased,
-                     .max_result_bytes = context_.options.max_merge_bytes},
+                     .max_result_bytes = context_.options.max_merge_bytes,
+                     .may_reject = may_reject_scan(context_, options_)},
         [this](Result<QueryResult> result) {
           if (!result) return handle_query_error(result.error());
           // A scan fails if the names of its handle have passed to another table or column.

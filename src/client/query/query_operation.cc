@@ -45,9 +45,19 @@ QueryOperation::QueryOperation(Context& context, std::vector<TableHandle> tables
       lease_ =
           start_renewal(context_, describe_lease(context_, tables_, options_.snapshot.timestamp));
     }
+    wait_for_permit();
+  }));
+}
+
+void QueryOperation::wait_for_permit() {
+  const auto start_query = [this](const Result<void>& granted) {
+    if (!granted) return finish_query(std::unexpected(granted.error()));
     replicas_.emplace(context_, tables_, plan_, options_.snapshot);
     verify_empty_tables(0);
-  }));
+  };
+  permit_ =
+      request_permit(context_, classify_query(tables_, plan_), options_.may_reject, start_query);
+  if (permit_->is_granted()) start_query({});
 }
 
 Result<void> QueryOperation::validate_query() const {
@@ -139,6 +149,8 @@ void QueryOperation::finish_query(Result<QueryResult> result) {
       result.error().message += ": " + cause->message;
     }
   }
+  if (result) permit_->record_success({}, {});
+  permit_.reset();
   std::exchange(on_result_, nullptr)(std::move(result));
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <optional>
 
+#include "client/admission/read_permit.h"
 #include "client/query/query_attempt.h"
 #include "client/scan/table_scanner.h"
 
@@ -17,6 +18,7 @@ class QueryOperation {
 
  private:
   Result<void> validate_query() const;
+  void wait_for_permit();
   /// No task could reveal that the routes of a table without tablets are stale, so a scan does.
   void verify_empty_tables(size_t first_table_index);
   void start_attempt();
@@ -31,6 +33,7 @@ class QueryOperation {
   Callback<QueryResult> on_result_;
 
   std::unique_ptr<SnapshotLease> lease_;
+  std::unique_ptr<ReadPermit> permit_;
   std::unique_ptr<RowCollector> verification_;
   std::optional<ReplicaChooser> replicas_;
   AttemptSettings settings_;

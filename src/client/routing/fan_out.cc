@@ -171,8 +171,7 @@ bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
       options_.snapshot <= context_.clock.get_greatest_clock()) {
     failures = make_error(ErrorCode::kReplicaLagging, "{}", response.error().message);
   }
-  // Overload gives this code for single tablets, and a replaced timestamp tablet for the whole
-  // call.
+  // A replaced timestamp tablet gives this code for the whole call.
   if (!response && response.error().code == ErrorCode::kSnapshotNotConfirmed) {
     context_.timestamps.forget_voters();
   }
@@ -379,8 +378,8 @@ Duration FanOut::get_slow_latency() const {
 }
 
 bool FanOut::is_call_slow(const Call& call, MonotonicTime now) const {
-  // Under overload, a hedge is work that no server has admitted.
-  if (options_.routing == Routing::kLeader || context_.are_queries_delayed) return false;
+  // Under overload, a hedge is work beyond the limit.
+  if (options_.routing == Routing::kLeader || context_.admission.is_limiting()) return false;
   const Duration latency = now - call.start_time;
   return median_latency_ ? latency >= get_slow_latency()
                          : options_.has_small_calls && latency > kSlowSmallCallLatency;

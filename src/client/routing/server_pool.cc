@@ -4,7 +4,6 @@
 
 #include "client/shared/shared_protocol.h"
 #include "common/version_gate.h"
-#include "protocol/admission_protocol.h"
 #include "protocol/query_protocol.h"
 #include "protocol/scan_batch_protocol.h"
 #include "protocol/transaction_protocol.h"
@@ -102,10 +101,6 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
         if (response) {
           server.last_response_time = scheduler_.get_time();
           is_denied_by_masters_ = false;
-        } else if (method == kAdmitQueryMethod &&
-                   response.error().code == ErrorCode::kResourceExhausted) {
-          // Avoiding this server would let the next queries bypass its admission.
-          server.last_response_time = scheduler_.get_time();
         } else if (is_transient(response.error().code)) {
           server.circuit_breaker->record_failure(scheduler_.get_loop().get_monotonic_time());
         } else if (response.error().code == ErrorCode::kStaleCatalog && get_generation_ &&

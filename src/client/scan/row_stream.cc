@@ -113,7 +113,6 @@ void RowStream::start_read(CursorGroup cursors, size_t target_bytes) {
 void RowStream::finish_read(std::list<ChunkRead>::iterator read, Result<void> result) {
   CursorGroup unfinished;
   if (result) {
-    settings_.is_new_query = false;
     for (size_t index = 0; index < read->get_chunks().size(); ++index) {
       TabletChunk& chunk = read->get_chunks()[index];
       for (SharedBytes& batch : chunk.batches) {
@@ -126,13 +125,7 @@ void RowStream::finish_read(std::list<ChunkRead>::iterator read, Result<void> re
     }
   } else {
     unfinished = std::move(read->get_cursors());
-    // The consumer may have rows of another read, so the query can no longer start again.
-    if (result.error().code == ErrorCode::kSnapshotNotConfirmed && read->is_new_query() &&
-        !settings_.is_new_query) {
-      result = {};
-    } else {
-      is_paused_ = true;
-    }
+    is_paused_ = true;
   }
   if (result && settings_.snapshot_mode != SnapshotMode::kAtTimestamp) {
     settings_.snapshot_mode = SnapshotMode::kAtTimestamp;

@@ -41,7 +41,7 @@ bool ScanBatch::can_join(const ReadSettings& settings,
   const auto get_key = [](const ReadSettings& read) {
     return std::tie(read.plan->get_routes(), read.timestamp, read.replica_preference,
                     read.retry_timeout, read.issued.timestamp, read.issued.tablet_id,
-                    read.issued.fence_epoch, read.is_new_query);
+                    read.issued.fence_epoch);
   };
   return entries_.size() < kMaxBatchedPlanCount && get_key(settings) == get_key(settings_) &&
          tablets == tablets_;

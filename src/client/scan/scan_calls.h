@@ -19,9 +19,8 @@ struct ReadSettings {
   Timestamp timestamp;
   ReplicaPreference replica_preference = ReplicaPreference::kLeader;
   Duration retry_timeout{};
-  /// See ScanRequest for these two.
+  /// See ScanRequest.
   IssuedTimestamp issued;
-  bool is_new_query = false;
   /// Only for a row stream.
   std::optional<ChangeSelection> changes;
   /// If set, it accumulates that of the responses, and must outlive the fan-outs.
@@ -36,7 +35,6 @@ class ReadFanOut : public FanOut {
   /// With kLatest, valid once the fan-out has succeeded.
   Timestamp get_timestamp() const { return settings_.timestamp; }
   const std::optional<ChangeSelection>& get_changes() const { return settings_.changes; }
-  bool is_new_query() const { return settings_.is_new_query; }
 
  protected:
   ScanRequest make_request(std::span<const uint32_t> positions, Duration timeout) const;

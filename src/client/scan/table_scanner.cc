@@ -12,7 +12,6 @@
 #include "exec/plan/key_selection.h"
 #include "exec/plan/plan_codec.h"
 #include "exec/plan/plan_validation.h"
-#include "protocol/admission_protocol.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -109,7 +108,7 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
 
 Duration TableScanner::get_retry_timeout() const {
   const Duration timeout = options_.timeout.value_or(context_.options.default_timeout);
-  return std::max(timeout - view_wait_, timeout / 4);
+  return std::max(timeout - initial_wait_, timeout / 4);
 }
 
 // A scan without tablets asks no server that could reveal that the routes are stale.
@@ -204,10 +203,14 @@ void TableScanner::start_scan() {
     result = check_snapshot(*options_.snapshot);
   }
   if (!result) return fail_scan(std::move(result).error());
-  if (forward_scan() || read_view()) return;
+  if (!forward_scan()) start_permitted_read();
+}
+
+void TableScanner::start_permitted_read() {
+  if (may_read_view() && (!acquire_permit(/*is_for_view=*/true) || read_view())) return;
+  if (!tablets_.empty() && !acquire_permit(/*is_for_view=*/false)) return;
   issued_ = options_.snapshot && options_.snapshot->issued ? *options_.snapshot->issued
                                                            : IssuedTimestamp{};
-  is_new_query_ = false;
   if (options_.snapshot) {
     return start_reading(SnapshotMode::kAtTimestamp, options_.snapshot->timestamp);
   }
@@ -240,38 +243,63 @@ void TableScanner::handle_forwarded_read(ForwardedResult result) {
   result.rows ? finish_scan(*std::move(result.rows)) : fail_scan(std::move(result.rows).error());
 }
 
-bool TableScanner::read_view() {
+bool TableScanner::may_read_view() const {
   // A view loads its first rows from all tablets that the plan can read.
-  if (!std::exchange(options_.allows_views, false) || uses_stream_ || is_scan_part(options_) ||
-      options_.replica_preference != ReplicaPreference::kLeader) {
-    return false;
+  return options_.allows_views && !uses_stream_ && !is_scan_part(options_) && !tablets_.empty() &&
+         options_.replica_preference == ReplicaPreference::kLeader && !context_.coordinators;
+}
+
+bool TableScanner::acquire_permit(bool is_for_view) {
+  if (permit_) return true;
+  const ReadKind kind = classify_scan(*table_, tablets_, plan_, bound_plan_->uses_index());
+  permit_ = request_permit(
+      context_, is_for_view ? classify_view_read(kind) : kind, may_reject_scan(context_, options_),
+      [this, start_time = context_.scheduler.get_time()](const Result<void>& granted) {
+        const Duration wait = context_.scheduler.get_time() - start_time;
+        initial_wait_ += wait;
+        timing_.snapshot_choice += wait;
+        is_preparing_ = false;
+        granted ? start_permitted_read() : fail_scan(granted.error());
+      });
+  is_preparing_ = !permit_->is_granted();
+  if (is_preparing_ && options_.snapshot) {
+    timestamp_ = options_.snapshot->timestamp;
+    schedule_lease();
   }
+  return !is_preparing_;
+}
+
+bool TableScanner::read_view() {
+  options_.allows_views = false;
   ViewCache::Lookup lookup = context_.views.find_view(
       {bound_plan_->get_routes(), tablets_, plan_, options_.snapshot},
       [this, start_time = context_.scheduler.get_time()](std::optional<ViewResult> result) {
         handle_view_result(std::move(result), start_time);
       });
   view_token_ = std::move(lookup.token);
+  if (!lookup.is_waiting) permit_.reset();
   return is_preparing_ = lookup.is_waiting;
 }
 
 void TableScanner::handle_view_result(std::optional<ViewResult> result, MonotonicTime start_time) {
   const Duration wait = context_.scheduler.get_time() - start_time;
   if (!result) {
-    view_wait_ = wait;
+    initial_wait_ += wait;
+    permit_.reset();
     return start_scan();
   }
   timestamp_ = result->timestamp;
   timing_ = std::move(result->timing);
   // The round may have begun later than the scan, and the view has worked after it.
-  timing_.queue_wait += std::max(wait - timing_.get_total_time(), Duration());
+  const Duration view_wait = std::max(wait - timing_.get_total_time(), Duration());
+  timing_.queue_wait += view_wait;
+  permit_->record_success(view_wait, wait - view_wait);
   metadata_.add_metadata(result->metadata);
   finish_scan(std::move(result->rows));
 }
 
 void TableScanner::choose_snapshot() {
-  if (tablets_.empty()) return start_choice(/*is_admitted=*/false);
-  if (context_.are_queries_delayed && tablets_.size() > 1) return wait_for_admission();
+  if (tablets_.empty()) return start_choice();
   const RemoteServer* leader = tablets_[0]->leader;
   if (options_.changes || options_.replica_preference != ReplicaPreference::kLeader ||
       context_.servers.is_avoided(*leader) ||
@@ -283,41 +311,26 @@ void TableScanner::choose_snapshot() {
 }
 
 void TableScanner::join_round() {
-  if (uses_stream_ || !is_batchable_plan(context_, *bound_plan_))
-    return start_choice(/*is_admitted=*/false);
+  if (uses_stream_ || !is_batchable_plan(context_, *bound_plan_)) return start_choice();
   is_preparing_ = true;
   round_waiter_ = context_.rounds.join_next_round(
       [this, start_time = context_.scheduler.get_time()](RoundPacer::RoundHandle round) {
         timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
         round_ = std::move(round);
-        start_choice(/*is_admitted=*/false);
+        start_choice();
       });
 }
 
-void TableScanner::wait_for_admission() {
-  stop_reading();
-  is_preparing_ = true;
-  ++context_.statistics.delayed_scan_count;
-  const Duration max_wait = kMaxAdmissionWait - std::min(options_.queue_wait, kMaxAdmissionWait);
-  admission_ = std::make_unique<AdmissionRound>(
-      context_, tablets_, std::min(get_retry_timeout(), max_wait),
-      [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
-        timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
-        result ? start_choice(/*is_admitted=*/true) : fail_scan(result.error());
-      });
-}
-
-void TableScanner::start_choice(bool is_admitted) {
+void TableScanner::start_choice() {
   stop_reading();
   is_preparing_ = true;
   choice_ = std::make_unique<SnapshotChoice>(
       context_, TabletSet{{bound_plan_->get_routes()}, tablets_}, get_retry_timeout(),
       SnapshotChecks::kNone,
-      [this, is_admitted, start_time = context_.scheduler.get_time()](const Result<void>& result) {
+      [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
         timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
         if (!result) return handle_read_failure(result.error());
         issued_ = choice_->get_issued_timestamp();
-        is_new_query_ = !is_admitted;
         stop_reading();
         if (may_miss_tablets()) return verify_routes([this] { read_verified_routes(); });
         start_reading(SnapshotMode::kAtTimestamp, issued_.timestamp);
@@ -342,9 +355,8 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
   }
   timestamp_ = timestamp;
   ReadSettings settings{
-      bound_plan_,         snapshot_mode, timestamp,     options_.replica_preference,
-      get_retry_timeout(), issued_,       is_new_query_, options_.changes,
-      &metadata_};
+      bound_plan_,         snapshot_mode, timestamp,        options_.replica_preference,
+      get_retry_timeout(), issued_,       options_.changes, &metadata_};
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
   // The consumer may not run the loop again for a long time, so a timer would not do for a scan
   // that cannot start again at a later snapshot.
@@ -378,6 +390,8 @@ void TableScanner::handle_merged_read(const Result<void>& result) {
   if (!result) return handle_read_failure(result.error());
   timestamp_ = merged_read_->get_timestamp();
   timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
+  if (permit_)
+    permit_->record_success(timing_.queue_wait, timing_.snapshot_wait + timing_.retry_delay);
   merged_read_->finish_merge([this](Result<MergedRows> merged) {
     if (!merged) return handle_read_failure(merged.error());
     merged->next_plan ? start_next_round(*merged->next_plan) : finish_scan(std::move(merged->rows));
@@ -385,6 +399,7 @@ void TableScanner::handle_merged_read(const Result<void>& result) {
 }
 
 void TableScanner::finish_scan(ColumnBatch rows) {
+  permit_.reset();
   if (has_tentative_limit_ && rows.row_count == plan_.limit) return restart_as_stream();
   if (rows.row_count > 0) merged_result_ = std::move(rows);
   stop_reading();
@@ -399,7 +414,7 @@ void TableScanner::restart_as_stream() {
 
 // `plan` is right only at this snapshot, so plan_ stays as it is, for start_scan to use another.
 void TableScanner::start_next_round(const ScanPlan& plan) {
-  plan_.allows_group_pruning = is_new_query_ = false;
+  plan_.allows_group_pruning = false;
   bound_plan_ = std::make_shared<const BoundPlan>(bound_plan_->get_routes(), plan);
   merged_read_.reset();
   start_reading(SnapshotMode::kAtTimestamp, timestamp_);
@@ -407,6 +422,7 @@ void TableScanner::start_next_round(const ScanPlan& plan) {
 
 void TableScanner::handle_stream_progress(const Result<void>& result) {
   if (!result) return handle_read_failure(result.error());
+  if (const auto permit = std::exchange(permit_, nullptr)) permit->record_success({}, {});
   timestamp_ = stream_->get_timestamp();
   if (stream_->needs_more_reads()) schedule_lease();
   deliver_batch();
@@ -417,7 +433,7 @@ void TableScanner::handle_read_failure(const Error& error) {
       delivered_row_count_ == 0) {
     // A second round's plan is right only at its own snapshot.
     bound_plan_ = std::make_shared<const BoundPlan>(bound_plan_->get_routes(), plan_);
-    return is_new_query_ ? wait_for_admission() : start_choice(/*is_admitted=*/false);
+    return start_choice();
   }
   if (error.code == ErrorCode::kLimitExceeded && !uses_stream_ && is_streaming_plan(plan_)) {
     return restart_as_stream();  // The rows are too large for one response.
@@ -457,7 +473,6 @@ std::unique_ptr<SnapshotLease> TableScanner::start_lease(Timestamp timestamp) {
 
 void TableScanner::stop_reading() {
   is_preparing_ = false;
-  admission_.reset();
   round_waiter_.reset();
   choice_.reset();
   fetch_timer_.cancel_timer();
@@ -474,6 +489,7 @@ void TableScanner::fail_scan(Error error) {
     if (const auto cause = lease_->find_limit_error()) error.message += ": " + cause->message;
   }
   stop_reading();
+  permit_.reset();
   view_token_.reset();
   round_.reset();
   merged_result_.reset();

@@ -5,8 +5,8 @@
 #include <optional>
 #include <vector>
 
+#include "client/admission/read_permit.h"
 #include "client/scan.h"
-#include "client/scan/admission_round.h"
 #include "client/scan/merged_read.h"
 #include "client/scan/pollable_scanner.h"
 #include "client/scan/round_pacer.h"
@@ -53,16 +53,18 @@ class TableScanner final : public PollableScanner {
   void verify_routes(Task on_verified);
   void verify_snapshot_routes();
   void read_verified_routes();
+  /// Reads a view or the tablets, once the scan has the permit for that.
+  void start_permitted_read();
+  bool may_read_view() const;
+  /// Returns false if the scan waits for the permit, and then calls start_permitted_read.
+  bool acquire_permit(bool is_for_view);
   /// Returns true if the scan waits for a view.
   bool read_view();
   void handle_view_result(std::optional<ViewResult> result, MonotonicTime start_time);
   void choose_snapshot();
   /// Calls start_choice, for a plan that can share requests together with those of the next round.
   void join_round();
-  /// Calls start_choice once the leaders' servers admit another query.
-  void wait_for_admission();
-  /// Overloaded servers reject the scans of a query that is not `is_admitted`.
-  void start_choice(bool is_admitted);
+  void start_choice();
   void start_reading(SnapshotMode snapshot_mode, Timestamp timestamp);
   void handle_merged_read(const Result<void>& result);
   void finish_scan(ColumnBatch rows);
@@ -90,23 +92,23 @@ class TableScanner final : public PollableScanner {
   /// Only the first read has a partial limit.
   bool may_lower_limit_ = true;
   Timestamp timestamp_;
-  /// See ScanRequest for these two.
+  /// See ScanRequest.
   IssuedTimestamp issued_;
-  bool is_new_query_ = false;
   ScanTiming timing_;
   ScanMetadata metadata_;
 
   /// See ViewCache::Lookup.
   std::shared_ptr<void> view_token_;
-  /// The time for which a view has delayed the scan without answering it.
-  Duration view_wait_{};
+  /// The time for which permits, or a view that gave no answer, have delayed the scan.
+  Duration initial_wait_{};
 
-  /// Waiting for the master, for a view, for admission or for the choice of the snapshot.
+  /// Waiting for the master, for a permit, for a view or for the choice of the snapshot.
   bool is_preparing_ = false;
   bool has_replaced_snapshot_ = false;
   /// The master has answered a request for the routes that this scan sent.
   bool has_verified_routes_ = false;
-  std::unique_ptr<AdmissionRound> admission_;
+  /// For a view, or else for the tablets. A row stream needs it until its first chunk.
+  std::unique_ptr<ReadPermit> permit_;
   std::shared_ptr<RoundPacer::StartCallback> round_waiter_;
   /// Lasts until the servers have answered.
   RoundPacer::RoundHandle round_;

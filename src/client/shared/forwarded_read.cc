@@ -45,7 +45,7 @@ ForwardedRead::ForwardedRead(Context& context, TableHandle table, const ScanPlan
                .plan = std::move(encoded_plan),
                .prefers_followers = options.replica_preference == ReplicaPreference::kFollower,
                .timeout = options.timeout,
-               .queue_wait = options.queue_wait},
+               .may_reject = may_reject_scan(context, options)},
       on_done_(std::move(on_done)) {
   if (options.snapshot) request_.snapshot = options.snapshot->timestamp;
   if (options.snapshot && options.snapshot->issued) request_.issued = *options.snapshot->issued;

@@ -22,6 +22,8 @@ class CoordinatorPool {
 
   /// All clients send the scans of a table whose results a coordinator can keep to the same one.
   RpcClient& choose_coordinator(const Table& table, const ScanPlan& plan);
+  /// All clients get the same one for one `hash`.
+  RpcClient& get_coordinator(uint64_t hash) { return links_[hash % links_.size()].rpc_client; }
 
  private:
   struct Link {

@@ -26,7 +26,7 @@ ClientOptions make_coordinator_options(ClientOptions options, const uint64_t& ge
 }
 
 ScanOptions make_scan_options(const ForwardedScanRequest& request) {
-  ScanOptions options{.timeout = request.timeout, .queue_wait = request.queue_wait};
+  ScanOptions options{.timeout = request.timeout, .may_reject = request.may_reject};
   if (request.prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   if (!request.snapshot) return options;
   options.snapshot = Snapshot{*request.snapshot};

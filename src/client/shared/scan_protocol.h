@@ -52,7 +52,7 @@ struct ForwardedScanRequest {
   /// See ScanOptions for these three.
   bool prefers_followers = false;
   std::optional<Duration> timeout;
-  Duration queue_wait{};
+  bool may_reject = false;
   /// See ServerPool::get_gateway_generation.
   uint64_t generation = 0;
 };

@@ -5,6 +5,7 @@
 #include <deque>
 #include <list>
 
+#include "client/admission/shared_permits.h"
 #include "client/shared/scan_coordinator.h"
 #include "client/shared/shared_protocol.h"
 #include "client/snapshot/timestamp_client.h"
@@ -90,6 +91,8 @@ class SharedClient::Impl {
                                     cluster_pin_->load(), call->cluster_id)});
     } else if (call->method == kForwardedScanMethod) {
       run_scan(call);
+    } else if (call->method == kHoldPermitMethod || call->method == kAwaitPermitMethod) {
+      permits_.handle_call(call, *cluster_pin_);
     } else if (call->method == kSharedFetchMethod) {
       fetch_timestamp(call);
     } else if (call->method >= kFirstMasterMethod && call->method <= kLastMasterMethod) {
@@ -228,6 +231,7 @@ class SharedClient::Impl {
   TimestampClient raised_timestamps_;
   /// Indexed by RemoteServer::index.
   std::deque<ServerQueue> queues_;
+  PermitService permits_{scheduler_};
   /// The last gets the new scans.
   std::list<ScanCoordinator> coordinators_;
   /// Its destruction cancels calls through the other members.

@@ -26,8 +26,7 @@ LeaderConfirmation::LeaderConfirmation(Context& context, TabletSet tablets, Dura
 
 std::string LeaderConfirmation::encode_request(std::span<const uint32_t> positions,
                                                Duration timeout) {
-  return encode_message(
-      LatestSnapshotRequest{timeout, get_tablet_ids(positions), /*is_for_query=*/true});
+  return encode_message(LatestSnapshotRequest{timeout, get_tablet_ids(positions)});
 }
 
 Result<std::vector<TabletError>> LeaderConfirmation::handle_response(
@@ -57,7 +56,7 @@ SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration ret
   });
 }
 
-// The sample is random so that every server takes part in the admission of these queries.
+// The sample is random so that the servers share these requests.
 std::vector<RemoteTablet*> SnapshotChoice::sample_tablets() const {
   const std::vector<RemoteTablet*>& tablets = tablets_.tablets;
   const size_t first_index = context_.environment.get_random().draw_below(tablets.size() + 1);

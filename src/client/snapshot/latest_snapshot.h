@@ -14,7 +14,7 @@
 
 namespace nyala::client_internal {
 
-/// Every leader confirms its leadership in two round trips, once its server admits another query.
+/// Every leader confirms its leadership in two round trips.
 class LeaderConfirmation : public FanOut {
  public:
   LeaderConfirmation(Context& context, TabletSet tablets, Duration retry_timeout);

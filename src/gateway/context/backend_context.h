@@ -92,8 +92,8 @@ struct SessionContext {
   std::optional<std::chrono::steady_clock::time_point> statement_start_time;
   /// acquire_statement_slot has run since the last ReadyForQuery.
   bool is_admitted = false;
-  /// How long that call waited.
-  std::chrono::steady_clock::duration admission_wait{};
+  /// The statement of that call only reads tables, outside a transaction block.
+  bool is_request_rejectable = false;
   SignalFlags signal_flags;
   ModuleState<QueryIndex> queries;                     // context/query_context.cc
   ModuleState<SessionCatalogView> catalog_view;        // catalog/catalog_use.cc

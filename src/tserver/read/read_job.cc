@@ -41,18 +41,16 @@ ReadJob::ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial
     : resources_(resources),
       input_(std::move(input)),
       owns_permit_(input_.permit == nullptr),
-      permit_(!owns_permit_
-                  ? std::exchange(input_.permit, nullptr)
-                  : std::make_shared<Permit>(
-                        resources.scheduler,
-                        PermitOptions{.call_token = input_.call_token,
-                                      .deadline = input_.deadline,
-                                      .max_light_cpu_time =
-                                          input_.has_low_priority ||
-                                                  initial_priority == TaskPriority::kLongScan
-                                              ? Duration()
-                                              : max_light_cpu_time,
-                                      .retry_bytes = input_.retry_bytes})),
+      permit_(!owns_permit_ ? std::exchange(input_.permit, nullptr)
+                            : std::make_shared<Permit>(
+                                  resources.scheduler,
+                                  PermitOptions{.call_token = input_.call_token,
+                                                .deadline = input_.deadline,
+                                                .max_light_cpu_time =
+                                                    initial_priority == TaskPriority::kLongScan
+                                                        ? Duration()
+                                                        : max_light_cpu_time,
+                                                .retry_bytes = input_.retry_bytes})),
       start_time_(resources.environment.get_loop().get_monotonic_time()) {
   if (!owns_permit_) permit_->restart_clock();
 }

@@ -70,8 +70,6 @@ struct ReadInput {
   /// The job tries to run on the event loop, which saves two thread wake-ups. It then fails unless
   /// it only looks up a few cached rows.
   bool runs_on_event_loop = false;
-  /// The job is heavy from its start.
-  bool has_low_priority = false;
   /// The job runs even if it has no targets, because it reads something else.
   bool runs_without_targets = false;
   /// If set, the job fails with kTimedOut once it expects to need more, or has run for much longer.

@@ -15,9 +15,6 @@ namespace {
 
 /// A replica that needs longer to make a snapshot safe is of no use to the client.
 constexpr Duration kMaxSnapshotWait = std::chrono::seconds(10);
-/// A read of an older snapshot has not just passed QueryAdmission. While queries wait there, it
-/// must not keep the server overloaded.
-constexpr Duration kMaxAdmittedSnapshotAge = std::chrono::seconds(2);
 /// Bounds the work of decoding a plan on the event loop.
 constexpr size_t kMaxPointReadPlanBytes = 2048;
 
@@ -59,7 +56,6 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
       registry_(registry),
       timestamps_(timestamps),
       resources_{environment, metrics, scheduler, scan_cache, clustered_copies},
-      admission_(environment, rpc_server, metrics),
       warmer_(resources_, host, registry) {
   const auto register_handler = [&](RpcMethod method, auto handler) {
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
@@ -75,14 +71,7 @@ ReadService::ReadService(Environment& environment, RpcServer& rpc_server, Replic
 void ReadService::handle_latest_snapshot(const SharedBytes& encoded, RpcResponder responder) {
   Result<LatestSnapshotRequest> request = decode_message<LatestSnapshotRequest>(encoded);
   if (!request) return responder.send_error(request.error());
-  if (!request->is_for_query) return confirm_leadership(*request, std::move(responder));
-  admission_.admit_query(responder.track_call(), [this, request = *std::move(request), responder] {
-    confirm_leadership(request, responder);
-  });
-}
-
-void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder) {
-  auto send_response = [this, tablet_ids = request.tablets, responder](
+  auto send_response = [this, tablet_ids = request->tablets, responder](
                            ReadGrant grant, Timestamp max_commit_time) mutable {
     const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
     std::erase_if(tablet_ids, [&](TabletId id) { return rejected_tablets.contains(id); });
@@ -91,13 +80,13 @@ void ReadService::confirm_leadership(const LatestSnapshotRequest& request, RpcRe
     responder.send_response(encode_message(LatestSnapshotResponse{
         clock, std::move(tablet_ids), convert_rejections(grant.rejections)}));
   };
-  auto on_grant = [this, tablet_ids = request.tablets, responder = std::move(responder),
+  auto on_grant = [this, tablet_ids = request->tablets, responder = std::move(responder),
                    send_response = std::move(send_response)](Result<ReadGrant> grant) mutable {
     if (!grant) return responder.send_error(grant.error());
     wait_for_decisions(resources_.environment.get_loop(), registry_, tablet_ids, *std::move(grant),
                        WaitTarget::kDdlDecided, std::move(send_response));
   };
-  host_.confirm_leadership(request.tablets, std::min(request.timeout, kMaxSnapshotWait),
+  host_.confirm_leadership(request->tablets, std::min(request->timeout, kMaxSnapshotWait),
                            std::move(on_grant));
 }
 
@@ -241,12 +230,8 @@ void ReadService::start_read(Read read) {
     return finish_read(read, std::unexpected(valid.error()));
   }
   const bool is_latest = read.request.snapshot_mode == SnapshotMode::kLatest;
-  // A read of one tablet at the server's own timestamp is usually a cheap point read.
-  const bool is_delayed =
-      (is_latest ? tablet_ids.size() != 1 : read.request.is_new_query) && admission_.must_wait();
   auto owned_read = std::make_unique<Read>(std::move(read));
   const ScanRequest& request = owned_read->request;
-  if (is_delayed) return handle_grant(std::move(owned_read), reject_snapshot(request));
   if (is_latest) return fetch_snapshot(std::move(owned_read));
   wait_until_safe(request.tablets, request.timestamp, request.issued, request.timeout,
                   [this, read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
@@ -269,14 +254,6 @@ void ReadService::fetch_snapshot(std::unique_ptr<Read> read) {
     raise_snapshot(std::move(read), std::move(grant), issued->timestamp,
                    WaitTarget::kDecidedAndExecuted);
   });
-}
-
-ReadGrant ReadService::reject_snapshot(const ScanRequest& request) const {
-  ReadGrant grant{.timestamp = host_.read_clock()};
-  for (const TabletId tablet_id : request.tablets) {
-    grant.rejections.push_back({tablet_id, ErrorCode::kSnapshotNotConfirmed});
-  }
-  return grant;
 }
 
 void ReadService::wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant,
@@ -335,9 +312,6 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
                   .errors = convert_rejections(grant.rejections)};
   input.snapshot_wait = read.snapshot_wait;
   input.runs_on_event_loop = read.may_be_point_read;
-  input.has_low_priority =
-      grant.timestamp < add_duration(input.server_clock, -kMaxAdmittedSnapshotAge) &&
-      admission_.must_wait();
   if (read.has_plan) input.schema_version = read.request.schema_version;
   const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
   input.targets.reserve(read.request.tablets.size());
@@ -376,11 +350,8 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
 }
 
 void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
-  const bool is_tracked = !input.runs_on_event_loop && !input.targets.empty();
   const std::shared_ptr<ReadJob> job = read->create_job(std::move(input));
-  if (is_tracked) admission_.track_permit({job, &job->get_permit()});
-  job->start_job([this, is_tracked, read = std::move(read)](ReadJob::Outcome outcome) mutable {
-    if (is_tracked) admission_.handle_job_end();
+  job->start_job([this, read = std::move(read)](ReadJob::Outcome outcome) mutable {
     if (read->has_plan && !read->continues_stream && outcome.response &&
         outcome.cpu_time < PermitOptions::kDefaultLightCpuTime) {
       resources_.scheduler.record_light_read();

@@ -6,7 +6,6 @@
 #include <map>
 #include <memory>
 
-#include "tserver/read/admission_service.h"
 #include "tserver/read/cache_warmer.h"
 #include "tserver/read/read_job.h"
 #include "tserver/tablet_registry.h"
@@ -97,7 +96,6 @@ class ReadService {
   void handle_read_chunk(const SharedBytes& encoded, RpcResponder responder);
   void handle_checksum(const SharedBytes& encoded, RpcResponder responder);
 
-  void confirm_leadership(const LatestSnapshotRequest& request, RpcResponder responder);
   CheckVersionResponse check_versions(const CheckVersionRequest& request, const ReadGrant& grant);
   void record_row_stream(const ReadChunkRequest& request);
   void start_read(Read read);
@@ -106,8 +104,6 @@ class ReadService {
   /// Like ReplicaHost::wait_until_safe, after TimestampSource::admit_read.
   void wait_until_safe(std::vector<TabletId> tablet_ids, Timestamp timestamp,
                        const IssuedTimestamp& issued, Duration timeout, ReadCallback on_grant);
-  /// Makes the client wait in QueryAdmission before it chooses a snapshot.
-  ReadGrant reject_snapshot(const ScanRequest& request) const;
   /// Continues with handle_grant once no held work precedes the snapshot. With kDecidedAndExecuted,
   /// the snapshot must also cover the transactions that were prepared before it.
   void wait_for_execution(std::unique_ptr<Read> read, Result<ReadGrant> grant, WaitTarget target);
@@ -127,7 +123,6 @@ class ReadService {
   TabletRegistry& registry_;
   TimestampSource& timestamps_;
   ReadResources resources_;
-  AdmissionService admission_;
   CacheWarmer warmer_;
   std::list<RunningRead> running_reads_;
   RowStreams row_streams_;

@@ -40,24 +40,6 @@ class KnownOutageTest : public ClientTest {
   }
 
   std::optional<ErrorCode> get_read_error() { return get_error_code(read_counts()); }
-
-  /// Starts a request each millisecond on overloaded servers, as AdmissionTest does.
-  size_t count_rejections(const std::function<void(Callback<void>)>& start_request) {
-    constexpr size_t kRequestCount = 400;
-    std::vector<std::optional<ErrorCode>> errors;
-    set_executor_delays(400ms);
-    for (size_t index = 0; index < kRequestCount; ++index, get_simulation().run_for(1ms))
-      start_request([&](const Result<void>& result) { errors.push_back(get_error_code(result)); });
-    wait_until([&] { return errors.size() == kRequestCount; });
-    return std::ranges::count(errors, ErrorCode::kResourceExhausted);
-  }
-
-  void start_scan(ScanOptions options, Callback<void> on_done) {
-    client_->collect_rows(table_, make_plan(), std::move(options),
-                          [on_done = std::move(on_done)](const Result<ScanResult>& result) mutable {
-                            on_done(result.transform([](const ScanResult&) {}));
-                          });
-  }
 };
 
 // journal/bugs/fixed/replication/moved-tablet-is-unreachable-without-masters.md
@@ -144,32 +126,6 @@ TEST_F(KnownOutageTest, known_bug_linked_files_count_twice) {
   ASSERT_GT(final_bytes, 0);
   // Each of the three generations of successors rewrites the rows, and the history keeps them all.
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_bytes, 5 * final_bytes), "max_bytes");
-}
-
-// journal/bugs/open/long-scans-bypass-admission.md
-TEST_F(KnownOutageTest, known_bug_scans_at_a_chosen_timestamp_are_never_rejected) {
-  start_cluster();
-  const Snapshot snapshot{increment_rows(0, 60)};
-  const size_t rejected_count =
-      count_rejections([&](Callback<void> on_done) { start_scan({snapshot}, std::move(on_done)); });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rejected_count, 0), "rejected_count");
-  EXPECT_GT(count_rejections([&](Callback<void> on_done) { start_scan({}, std::move(on_done)); }),
-            0);
-}
-
-// journal/bugs/open/long-scans-bypass-admission.md
-TEST_F(KnownOutageTest, known_bug_statements_with_several_scans_are_never_rejected) {
-  start_cluster();
-  increment_rows(0, 60);
-  const SnapshotTarget target{table_};
-  const size_t rejected_count = count_rejections([&](Callback<void> on_done) {
-    client_->get_latest_snapshot(
-        {&target, 1}, [this, on_done = std::move(on_done)](Result<Snapshot> snapshot) mutable {
-          if (!snapshot) return on_done(std::unexpected(snapshot.error()));
-          start_scan({*snapshot}, std::move(on_done));
-        });
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(rejected_count, 0), "rejected_count");
 }
 
 // journal/bugs/fixed/producers/file-errors-lose-removed-records.md

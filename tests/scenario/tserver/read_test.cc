@@ -4,7 +4,6 @@
 
 #include "exec/expression_builder.h"
 #include "scenario/tserver/tserver_fixture.h"
-#include "tserver/read/admission_service.h"
 
 namespace nyala {
 namespace {
@@ -294,85 +293,6 @@ TEST_F(ReadTest, serves_a_range_partition_as_empty_before_its_first_write) {
   EXPECT_EQ(scan_totals(find_leader(), first_write - 1), (Totals{0, 0}));
   EXPECT_TRUE(send_lease(first_write - 1, 60s).empty());
   EXPECT_TRUE(stream_keys(make_row_plan(), first_write - 1, 1000).empty());
-}
-
-TEST_F(ReadTest, delays_the_snapshots_of_queries_while_short_scans_are_slow) {
-  start_cluster();
-  const Timestamp timestamp = write_keys(0, 10);
-  SimulatedNode& leader = find_leader();
-  leader.get_machine().set_executor_delay(300ms);
-  for (size_t count = 0; count < AdmissionService::kLateJobCount; ++count) {
-    send_call<ScanResponse>(leader, kScanMethod, make_scan(make_totals_plan(), timestamp),
-                            [](const auto&) {});
-  }
-  run_for(AdmissionService::kOverloadDuration + 10ms);
-  std::optional<Timestamp> delayed_snapshot;
-  send_call<LatestSnapshotResponse>(
-      leader, kLatestSnapshotMethod, LatestSnapshotRequest{1s, tablets_, /*is_for_query=*/true},
-      [&](const auto& response) { delayed_snapshot = response.value().server_clock; });
-  const auto is_overloaded = [&] {
-    ScanRequest request = make_scan(make_totals_plan(), timestamp);
-    request.is_new_query = true;
-    const Result<Totals> totals = scan_totals(leader, request);
-    return !totals && totals.error().code == ErrorCode::kSnapshotNotConfirmed;
-  };
-  EXPECT_TRUE(is_overloaded());
-  const auto probe = run_call<LatestSnapshotResponse>(leader, kLatestSnapshotMethod,
-                                                      LatestSnapshotRequest{1s, tablets_});
-  EXPECT_EQ(leader.get_metric("nyala_delayed_queries_total"), 1);
-
-  ASSERT_TRUE(wait_until([&] { return delayed_snapshot.has_value(); }));
-  EXPECT_LT(leader.get_metric("nyala_running_scans"), AdmissionService::kLateJobCount);
-  EXPECT_GT(*delayed_snapshot, add_duration(probe.value().server_clock, 100ms));
-  EXPECT_FALSE(is_overloaded());
-}
-
-TEST_F(ReadTest, admits_no_query_whose_client_has_left) {
-  start_cluster();
-  const Timestamp timestamp = write_keys(0, 10);
-  SimulatedNode& leader = find_leader();
-  const LatestSnapshotRequest request{1s, tablets_, /*is_for_query=*/true};
-  const auto overload_leader = [&] {
-    for (size_t count = 0; count < AdmissionService::kLateJobCount; ++count) {
-      send_call<ScanResponse>(leader, kScanMethod, make_scan(make_totals_plan(), timestamp),
-                              [](const auto&) {});
-    }
-    run_for(AdmissionService::kOverloadDuration + 10ms);
-  };
-  leader.get_machine().set_executor_delay(1min);
-  overload_leader();
-  for (int count = 0; count < 1000; ++count) {
-    send_call<LatestSnapshotResponse>(leader, kLatestSnapshotMethod, request, [](const auto&) {});
-  }
-  run_for(100ms);
-  cluster_->get_simulation().reset_connections(leader.get_host_name());
-  run_for(10ms);
-  overload_leader();
-
-  bool is_admitted = false;
-  send_call<LatestSnapshotResponse>(
-      leader, kLatestSnapshotMethod, request,
-      [&](const auto& response) { is_admitted = response.has_value(); });
-  run_for(2s);
-  EXPECT_TRUE(is_admitted);
-}
-
-TEST_F(ReadTest, admits_queries_although_reads_of_an_old_snapshot_keep_arriving) {
-  start_cluster();
-  const ScanRequest old_scan = make_scan(make_totals_plan(), write_keys(0, 10));
-  run_for(3s);
-  SimulatedNode& leader = find_leader();
-  leader.get_machine().set_executor_delay(300ms);
-  constexpr int kQueryCount = 100;
-  int admitted_count = 0;
-  for (int step = 0; step < 3 * kQueryCount; ++step, run_for(10ms)) {
-    send_call<ScanResponse>(leader, kScanMethod, old_scan, [](const auto&) {});
-    if (step >= kQueryCount) continue;
-    send_call<LatestSnapshotResponse>(leader, kLatestSnapshotMethod,
-                                      LatestSnapshotRequest{1s, tablets_, /*is_for_query=*/true},
-                                      [&](const auto&) { ++admitted_count; });
-  }
-  EXPECT_EQ(admitted_count, kQueryCount);
 }
 
 TEST_F(ReadTest, repeats_a_sample_of_the_scans_on_its_followers) {

@@ -8,6 +8,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/read/executor/recoverable_call.h"
 #include "gateway/read/executor/remote_scan.h"
+#include "gateway/statement_admission.h"
 #include "gateway/transaction/chosen_reads.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
@@ -84,9 +85,12 @@ std::vector<ColumnBatch> QueryExecution::run_query(const TranslatedQuery& query)
   }
   const Snapshot snapshot = get_leased_snapshot(statement);
   report_reads(statement, query.plan, relations, tables, snapshot.timestamp);
-  Result<QueryResult> result = get_backend_client().run_query(
-      tables, query.plan,
-      {.snapshot = snapshot, .is_snapshot_leased = true, .max_result_bytes = kMaxResultBytes});
+  Result<QueryResult> result =
+      get_backend_client().run_query(tables, query.plan,
+                                     {.snapshot = snapshot,
+                                      .is_snapshot_leased = true,
+                                      .max_result_bytes = kMaxResultBytes,
+                                      .may_reject = may_reject_reads(statement)});
   check_read_catalog(snapshot.timestamp);
   if (!result) {
     Error& error = result.error();

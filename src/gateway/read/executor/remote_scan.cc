@@ -9,6 +9,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/settings.h"
+#include "gateway/statement_admission.h"
 #include "gateway/transaction/chosen_reads.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/snapshot.h"
@@ -136,7 +137,7 @@ void RemoteScan::start_scan(ScanPlan plan) {
   EState* const statement = node_.ss.ps.state;
   ScanOptions options{.snapshot = table_ ? get_scan_snapshot(statement) : std::nullopt};
   if (table_) set_snapshot_options(statement, options);
-  options.queue_wait = get_session_context().admission_wait;
+  options.may_reject = may_reject_reads(statement);
   is_incremental_ = options.is_incremental;
   if (get_settings().prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   plan.allows_scan_cache = get_settings().allows_scan_cache;
