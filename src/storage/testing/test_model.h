@@ -42,21 +42,16 @@ class TableModel {
       outcomes.push_back(stored != nullptr
                              ? change_row(batch.spec, std::span(values).subspan(key_count), *row)
                              : insert_row(batch.spec, values, *row));
-      if (schema.version_column) {
-        apply_version_rules(timestamp, key, batch.spec, std::span(values).subspan(key_count),
-                            stored, outcomes.back());
-      }
-      if (stored == nullptr && batch.spec.checks_locks &&
-          get_last_use_time(key) > batch.spec.unchanged_since) {
-        outcomes.back() = RowOutcome::kConflict;
-      }
-      if (stored != nullptr && batch.spec.checks_locks &&
-          lock_times_[key] > batch.spec.unchanged_since) {
-        outcomes.back() = RowOutcome::kConflict;
-      }
       if (stored != nullptr && batch.spec.inserted_by &&
           insertion_times_[key] > batch.spec.inserted_by) {
         outcomes.back() = RowOutcome::kNotFound;
+      } else if (batch.spec.checks_locks &&
+                 (stored != nullptr ? lock_times_[key] : get_last_use_time(key)) >
+                     batch.spec.unchanged_since) {
+        outcomes.back() = RowOutcome::kConflict;
+      } else if (schema.version_column) {
+        apply_version_rules(timestamp, key, batch.spec, std::span(values).subspan(key_count),
+                            stored, outcomes.back());
       }
       if (outcomes.back() == RowOutcome::kInserted) {
         insertion_times_[key] = timestamp;
