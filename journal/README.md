@@ -149,6 +149,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Division, variance, text functions, HAVING and duplicate join keys](design/wider-pushdown.md)
 - [Work permits](design/work-permits.md)
 - [Write amplification of scattered updates](design/write-amplification.md)
+- [Write runs, for updates all over a terabyte](design/write-runs.md)
 
 ## Results
 

@@ -67,10 +67,10 @@ Block::~Block() {
   set_rowset_share(0, false);
 }
 
-void Block::join_rowset(PageableCharge& charge, RowsetIndexes& indexes, size_t block_index) {
+void Block::join_rowset(BlockGroup& group, RowsetIndexes& indexes, size_t block_index) {
   indexes_ = &indexes;
   block_index_ = static_cast<uint32_t>(block_index);
-  rowset_charge_ = &charge;
+  group_ = &group;
   update_metadata_charge();
 }
 
@@ -100,6 +100,15 @@ void Block::restore_slots(std::shared_ptr<const StoredPageList> pages,
                           std::vector<Slot> stored_slots) {
   if (std::exchange(stored_pages, std::move(pages)) != nullptr) page_list_usage.record_costly_use();
   slots = std::move(stored_slots);
+  if (saved_writes != nullptr) {
+    for (const auto& [column, cells] : saved_writes->get_columns()) {
+      Slot& slot = slots[saved_writes->get_layout().find_column(column)->slot];
+      slot.bounds.add_bounds(cells.bounds);
+      slot.updated_at =
+          std::max(slot.updated_at, std::min(cells.updated_at, get_last_saved_write_time()));
+      slot.has_deferred_cells = true;
+    }
+  }
   if (deferred != nullptr) {
     deferred->visit_all_cells([&](const ColumnInfo& column, const ValueView& value,
                                   Timestamp time) { record_deferred_cell(column, value, time); });
@@ -151,9 +160,28 @@ void Block::complete_flush(const BlockImage& image, const ColumnLayout& layout,
   update_metadata_charge();
 }
 
+void Block::complete_run_flush(const BlockImage& image,
+                               const std::shared_ptr<const SavedWrites>& writes,
+                               Timestamp flush_timestamp) {
+  // Otherwise it has no record in the runs, or the writer has applied them during the flush.
+  if (has_deferred_write(flush_timestamp)) saved_writes = writes;
+  discard_writes_through(deferred, flush_timestamp);
+  if (image.block == nullptr || image.block == stored) return;
+  stored = image.block;
+  if (stored_pages != nullptr && image.pages != nullptr) stored_pages = image.pages;
+  update_metadata_charge();
+}
+
 void Block::discard_deferred_writes(Timestamp flush_timestamp) {
-  const std::vector<UndoChunk> chunks =
-      has_slots() ? deferred->collect_chunks() : std::vector<UndoChunk>();
+  std::vector<UndoChunk> chunks;
+  if (std::exchange(saved_writes, nullptr) != nullptr) {
+    for (Slot& slot : slots) {
+      NYALA_CHECK(!slot.is_dirty);
+      if (slot.has_deferred_cells) release_page(slot);
+    }
+  } else if (has_slots()) {
+    chunks = deferred->collect_chunks();
+  }
   for (const UndoRecord& record : split_chunks(chunks, {}, flush_timestamp)) {
     visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
       Slot& slot = slots[deferred->get_layout()->find_column(id)->slot];
@@ -162,8 +190,7 @@ void Block::discard_deferred_writes(Timestamp flush_timestamp) {
   }
   summary.deleted_row_count = stored->summary.deleted_row_count;
   summary.string_bytes = stored->summary.string_bytes;
-  deferred->discard_through(flush_timestamp);
-  if (deferred->get_record_count() == 0) deferred.reset();
+  discard_writes_through(deferred, flush_timestamp);
 }
 
 void Block::mark_stale() {
@@ -235,13 +262,13 @@ void Block::update_metadata_charge() {
       has_unsaved_slots() ? 1 : 0);
   set_rowset_share(
       sizeof(Block) + summary.get_heap_bytes() + (stored ? stored->get_size_bytes() : 0),
-      is_unsaved());
+      has_unsaved_slots());
 }
 
 void Block::set_rowset_share(size_t size_bytes, bool is_unsaved) {
-  if (rowset_charge_ == nullptr) return;
-  rowset_charge_->add_state(static_cast<int64_t>(size_bytes) - charged_bytes_,
-                            int{is_unsaved} - int{is_counted_unsaved_});
+  if (group_ == nullptr) return;
+  group_->charge.add_state(static_cast<int64_t>(size_bytes) - charged_bytes_,
+                           int{is_unsaved} - int{is_counted_unsaved_});
   charged_bytes_ = static_cast<uint32_t>(size_bytes);
   is_counted_unsaved_ = is_unsaved;
 }

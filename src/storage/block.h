@@ -17,6 +17,7 @@
 #include "storage/index/key_index.h"
 #include "storage/index/rowset_index.h"
 #include "storage/write/deferred_writes.h"
+#include "storage/write/saved_writes.h"
 
 namespace nyala::storage {
 
@@ -122,10 +123,28 @@ class OldVersionCache {
   MemoryCharge charge_;
 };
 
+/// What the blocks of a rowset report to it, and learn from it.
+struct BlockGroup {
+  /// Applying deferred writes slows a scan by up to a half, so a rowset that is scanned this often
+  /// is folded early.
+  static constexpr size_t kScansPerFold = 4;
+
+  explicit BlockGroup(MemoryAccounts& accounts) : charge(accounts) {}
+  bool has_costly_reads() const { return deferred_read_count >= kScansPerFold * block_count; }
+
+  /// Of the Block objects. It is unsaved while the slots of one are.
+  PageableCharge charge;
+  /// These two are as of the last flush.
+  uint32_t block_count = 0;
+  bool has_runs = false;
+  /// How often readers have applied the deferred writes of a block since the last fold.
+  uint64_t deferred_read_count = 0;
+};
+
 /// A row never moves within its block. Guarded by the mutex of the store that the block is in.
 ///
 /// The object exists while its rowset is loaded. Its slots and page list can be evicted before
-/// that, if they follow from `stored` and `deferred`.
+/// that, if they follow from `stored`, `saved_writes` and `deferred`.
 class Block {
  public:
   /// A block without rows and slots.
@@ -133,9 +152,12 @@ class Block {
   Block(const Block&) = delete;
   ~Block();
 
-  /// Makes this block number `block_index` of a rowset. It charges this object to `charge`, reports
-  /// there whether it has unsaved changes, and adds the values that it gets to `indexes`.
-  void join_rowset(PageableCharge& charge, RowsetIndexes& indexes, size_t block_index);
+  /// Makes this block number `block_index` of a rowset. It adds the values that it gets to
+  /// `indexes`.
+  void join_rowset(BlockGroup& group, RowsetIndexes& indexes, size_t block_index);
+  /// These two require join_rowset.
+  BlockGroup& get_group() const { return *group_; }
+  size_t get_index() const { return block_index_; }
   bool has_slots() const { return !slots.empty(); }
   bool has_page(size_t slot_index) const { return has_slots() && slots[slot_index].page; }
   BlockImage get_image() const { return {stored, stored_pages}; }
@@ -155,7 +177,11 @@ class Block {
   /// be null if that is unchanged.
   void complete_flush(const BlockImage& image, const ColumnLayout& layout,
                       Timestamp flush_timestamp);
-  /// Returns true if the block differs from what its rowset's saved directory describes.
+  /// The same for a flush that has saved the deferred writes as a run, and left the contents of the
+  /// pages as they were. `writes` has the rowset's runs afterwards.
+  void complete_run_flush(const BlockImage& image, const std::shared_ptr<const SavedWrites>& writes,
+                          Timestamp flush_timestamp);
+  /// Returns true if the block has a change that no flush has saved.
   bool is_unsaved() const { return has_unsaved_slots() || deferred != nullptr; }
   /// Recomputes the charges for this object and its slots.
   void update_metadata_charge();
@@ -217,19 +243,31 @@ class Block {
     slot.bounds.add_value(value);
     slot.updated_at = timestamp;
     slot.has_deferred_cells = true;
-    if (!is_counted_unsaved_) set_rowset_share(charged_bytes_, true);
     report_change();
   }
-  /// Returns the value that a deferred write gives the cell, if one does.
-  std::optional<ValueView> find_deferred_value(const ColumnInfo& column, size_t row) const {
-    if (!slots[column.slot].has_deferred_cells) return std::nullopt;
+  /// Returns the value that an unsaved deferred write gives the cell, if one does.
+  std::optional<ValueView> find_unsaved_value(const ColumnInfo& column, size_t row) const {
+    if (!slots[column.slot].has_deferred_cells || deferred == nullptr) return std::nullopt;
     return deferred->find_value(column.id, row);
   }
-  /// Returns true if a write at or before `timestamp` is deferred.
+  bool has_deferred_writes() const { return deferred != nullptr || saved_writes != nullptr; }
+  /// Returns true if a write at or before `timestamp` is deferred. Requires that `timestamp` does
+  /// not precede the last flush.
   bool has_deferred_write(Timestamp timestamp) const {
-    return deferred != nullptr && deferred->get_first_timestamp() <= timestamp;
+    return saved_writes != nullptr ||
+           (deferred != nullptr && deferred->get_first_timestamp() <= timestamp);
   }
-  /// Returns BlockSummary::string_bytes plus the most that the deferred writes add to it.
+  SavedBlockWrites get_saved_writes() const {
+    return {saved_writes, block_index_, summary.row_count};
+  }
+  bool has_saved_write(size_t row) const {
+    return saved_writes != nullptr && saved_writes->has_row(block_index_, row);
+  }
+  /// Returns 0 if there is none.
+  Timestamp get_last_saved_write_time() const {
+    return saved_writes != nullptr ? saved_writes->get_last_timestamp(block_index_) : Timestamp();
+  }
+  /// Returns BlockSummary::string_bytes plus the most that `deferred` adds to it.
   int64_t get_max_string_bytes() const {
     return summary.string_bytes + (deferred ? static_cast<int64_t>(deferred->get_size_bytes()) : 0);
   }
@@ -244,7 +282,7 @@ class Block {
 
   /// By slot. Empty while they are evicted.
   std::vector<Slot> slots;
-  /// Nothing is evicted while this is positive.
+  /// Nothing is evicted while this is positive, except by a flush that folds saved writes.
   uint32_t pin_count = 0;
   /// The slots, but not their pages, stay while this is positive.
   PinCount slot_pin_count = 0;
@@ -258,8 +296,11 @@ class Block {
   bool is_change_reported = true;
   /// Ignores deferred writes.
   BlockSummary summary;
-  /// Null unless there is a deferred write.
+  /// Null unless there is an unsaved deferred write.
   std::unique_ptr<DeferredWrites> deferred;
+  /// Null unless the rowset's runs have writes to this block that its pages lack. No page is dirty
+  /// meanwhile.
+  std::shared_ptr<const SavedWrites> saved_writes;
   UndoLog undo;
   KeyCache keys;
   OldVersionCache old_versions;
@@ -288,7 +329,8 @@ class Block {
   void mark_stale();
   /// Sets slot.is_dirty, and charges the page's present size to the matching account.
   void update_charge(Slot& slot, bool is_dirty);
-  /// Applies the deferred writes that `stored` has to the pages that are present, and drops them.
+  /// Applies the deferred writes that `stored` has to the pages that are present, or evicts those,
+  /// and drops the writes.
   void discard_deferred_writes(Timestamp flush_timestamp);
   bool has_unsaved_slots() const {
     return has_dirty_page || !undo.is_empty() || stored == nullptr || !stored->page_list;
@@ -300,7 +342,7 @@ class Block {
   int64_t cached_units_ = 0;
   PageableCharge slot_charge_;
   /// An argument of join_rowset, and what has been added to it.
-  PageableCharge* rowset_charge_ = nullptr;
+  BlockGroup* group_ = nullptr;
   uint32_t charged_bytes_ : 31 = 0;
   bool is_counted_unsaved_ : 1 = false;
   /// The other two.

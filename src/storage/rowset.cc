@@ -19,7 +19,8 @@ size_t find_lower_bound(const std::vector<uint64_t>& prefixes, uint64_t prefix) 
 Rowset::Rowset(MemoryAccounts& accounts, const ColumnLayout& layout, bool is_new)
     : keys(accounts.cache),
       statistics(*this, accounts.cache),
-      block_charge_(accounts),
+      accounts_(accounts),
+      group_(accounts),
       pinned_charge_(accounts.metadata) {
   pinned_charge_.set_bytes(sizeof(Rowset));
   indexes.apply_layout(accounts, layout, is_new);
@@ -29,6 +30,8 @@ void Rowset::set_stored(std::shared_ptr<const StoredRowset> stored,
                         std::shared_ptr<const ColumnLayout> layout) {
   stored_ = std::move(stored);
   stored_layout_ = std::move(layout);
+  group_.block_count = stored_->shape.block_count;
+  group_.has_runs = !stored_->runs.empty();
   if (!is_loaded()) {
     row_count = stored_->shape.row_count;
     min_key = stored_->shape.min_key;
@@ -38,10 +41,85 @@ void Rowset::set_stored(std::shared_ptr<const StoredRowset> stored,
                            stored_->get_size_bytes());
 }
 
-void Rowset::restore_blocks(std::vector<std::unique_ptr<Block>> stored_blocks) {
+void Rowset::complete_fold(std::shared_ptr<const StoredRowset> stored,
+                           std::shared_ptr<const ColumnLayout> layout) {
+  set_stored(std::move(stored), std::move(layout));
+  saved_writes_.reset();
+  group_.deferred_read_count = 0;
+}
+
+void Rowset::complete_run_flush(std::shared_ptr<const StoredRowset> stored,
+                                std::shared_ptr<const ColumnLayout> layout, const FlushedRuns& runs,
+                                std::span<const BlockImage> images, Timestamp flush_timestamp) {
+  set_stored(std::move(stored), std::move(layout));
+  if (is_loaded()) {
+    saved_writes_ = std::make_shared<const SavedWrites>(
+        accounts_.cache, stored_, stored_layout_, saved_writes_.get(), runs.kept_count, runs.added);
+  }
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    blocks[index]->complete_run_flush(images.empty() ? BlockImage() : images[index], saved_writes_,
+                                      flush_timestamp);
+  }
+  if (evicted_writes_ == nullptr) return;
+  for (auto& writes : evicted_writes_->writes) discard_writes_through(writes, flush_timestamp);
+  if (!has_deferred_write(kMaxTimestamp)) evicted_writes_.reset();
+}
+
+void Rowset::restore_blocks(std::vector<std::unique_ptr<Block>> stored_blocks,
+                            std::shared_ptr<const SavedWrites> saved_writes) {
   row_count = 0;
+  saved_writes_ = std::move(saved_writes);
   blocks.reserve(stored_blocks.size());
-  for (std::unique_ptr<Block>& block : stored_blocks) add_block(std::move(block));
+  for (std::unique_ptr<Block>& block : stored_blocks) {
+    const size_t index = blocks.size();
+    if (saved_writes_ != nullptr && saved_writes_->get_record_count(index) != 0)
+      block->saved_writes = saved_writes_;
+    if (evicted_writes_ != nullptr) block->deferred = std::move(evicted_writes_->writes[index]);
+    add_block(std::move(block));
+  }
+  evicted_writes_.reset();
+}
+
+const DeferredWrites* Rowset::find_deferred_writes(size_t block_index) const {
+  if (is_loaded()) return blocks[block_index]->deferred.get();
+  return evicted_writes_ != nullptr ? evicted_writes_->writes[block_index].get() : nullptr;
+}
+
+bool Rowset::has_deferred_write(Timestamp timestamp) const {
+  if (!is_loaded() && evicted_writes_ == nullptr) return false;
+  for (size_t index = 0; index < get_block_count(); ++index) {
+    const DeferredWrites* writes = find_deferred_writes(index);
+    if (writes != nullptr && writes->get_first_timestamp() <= timestamp) return true;
+  }
+  return false;
+}
+
+PageSummary Rowset::get_evicted_summary(size_t slot_index) const {
+  if (evicted_writes_ == nullptr) return {};
+  for (const auto& [slot, summary] : evicted_writes_->slot_summaries) {
+    if (slot == slot_index) return summary;
+  }
+  return {};
+}
+
+void Rowset::retain_deferred_writes() {
+  if (!has_deferred_write(kMaxTimestamp)) return;
+  evicted_writes_ = std::make_unique<EvictedWrites>(accounts_.undo);
+  auto& [writes, summaries, charge] = *evicted_writes_;
+  writes.reserve(blocks.size());
+  for (const auto& block : blocks) {
+    if (writes.emplace_back(std::move(block->deferred)) == nullptr) continue;
+    writes.back()->visit_all_cells(
+        [&](const ColumnInfo& column, const ValueView& value, Timestamp timestamp) {
+          auto entry =
+              std::ranges::find(summaries, column.slot, &std::pair<uint32_t, PageSummary>::first);
+          if (entry == summaries.end()) entry = summaries.insert(entry, {column.slot, {}});
+          entry->second.bounds.add_value(value);
+          entry->second.updated_at = std::max(entry->second.updated_at, timestamp);
+        });
+  }
+  charge.set_bytes(sizeof(EvictedWrites) + writes.capacity() * sizeof writes.front() +
+                   summaries.capacity() * sizeof summaries.front());
 }
 
 void Rowset::age_blocks() {
@@ -56,16 +134,19 @@ void Rowset::age_blocks() {
     return;
   }
   statistics.clear_blocks();
+  retain_deferred_writes();
+  saved_writes_.reset();
   decltype(blocks)().swap(blocks);
   decltype(block_prefixes_)().swap(block_prefixes_);
   decltype(running_max_prefixes_)().swap(running_max_prefixes_);
 }
 
 RowsetShape Rowset::get_shape() const {
-  if (!has_unsaved_blocks()) return stored_->shape;
   std::vector<const BlockSummary*> summaries;
-  for (const auto& block : blocks) summaries.push_back(&block->summary);
-  RowsetShape shape = compute_shape(summaries);
+  if (has_unsaved_blocks()) {
+    for (const auto& block : blocks) summaries.push_back(&block->summary);
+  }
+  RowsetShape shape = summaries.empty() ? stored_->shape : compute_shape(summaries);
   for (const auto& block : blocks) {
     if (block->summary.row_count <= 1) continue;
     shape.max_splittable_string_bytes =
@@ -79,7 +160,7 @@ Block& Rowset::add_block(std::unique_ptr<Block> block) {
   row_count += block->summary.row_count;
   block_prefixes_.emplace_back();
   running_max_prefixes_.emplace_back();
-  block->join_rowset(block_charge_, indexes, blocks.size());
+  block->join_rowset(group_, indexes, blocks.size());
   if (blocks.emplace_back(std::move(block))->summary.row_count != 0) update_key_bounds();
   return *blocks.back();
 }

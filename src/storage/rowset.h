@@ -22,9 +22,16 @@ inline constexpr size_t kMaxClusteredDepth = 4;
 
 struct KeySegment;
 
+/// How a flush has changed the write runs of a rowset that it did not fold.
+struct FlushedRuns {
+  size_t kept_count = 0;
+  /// Of the run that follows the kept ones, if there is one.
+  std::vector<RunIndex> added;
+};
+
 /// A sequence of blocks: the unit that merges replace. A key occurs at most once in it.
-/// Guarded by the mutex of its store. Its blocks are evicted together, once none has slots or
-/// unsaved changes, and load_rowset brings them back.
+/// Guarded by the mutex of its store. Its blocks are evicted together, once none has slots, and
+/// load_rowset brings them back. Their unsaved deferred writes stay in the rowset meanwhile.
 struct Rowset {
   /// It gets the indexes of `layout`, which are complete only if `is_new`.
   Rowset(MemoryAccounts& accounts, const ColumnLayout& layout, bool is_new);
@@ -34,8 +41,17 @@ struct Rowset {
   size_t get_block_count() const {
     return is_loaded() ? blocks.size() : stored_->shape.block_count;
   }
-  /// May be true after writes that changed nothing, until the next flush.
-  bool has_unsaved_blocks() const { return block_charge_.is_unsaved(); }
+  /// Ignores deferred writes. May be true after writes that changed nothing, until the next flush.
+  bool has_unsaved_blocks() const { return group_.charge.is_unsaved(); }
+  bool has_runs() const { return group_.has_runs; }
+  bool has_costly_reads() const { return group_.has_costly_reads(); }
+  /// Returns Block::deferred, also while the block is evicted.
+  const DeferredWrites* find_deferred_writes(size_t block_index) const;
+  /// Returns true if one of those has a write at or before `timestamp`.
+  bool has_deferred_write(Timestamp timestamp) const;
+  /// Returns a summary of their cells in a slot while the blocks are evicted, and else an empty
+  /// one.
+  PageSummary get_evicted_summary(size_t slot_index) const;
   /// Null until the first flush. Only the maintenance operation replaces these two.
   const std::shared_ptr<const StoredRowset>& get_stored() const { return stored_; }
   /// Has every column of get_stored(), and gives their slots.
@@ -43,8 +59,17 @@ struct Rowset {
   /// A rowset that is not loaded takes its row count and key bounds from `stored`.
   void set_stored(std::shared_ptr<const StoredRowset> stored,
                   std::shared_ptr<const ColumnLayout> layout);
-  /// Requires !is_loaded(), and the blocks of get_stored().
-  void restore_blocks(std::vector<std::unique_ptr<Block>> stored_blocks);
+  /// set_stored for a flush that has folded the rowset. Block::complete_flush must follow.
+  void complete_fold(std::shared_ptr<const StoredRowset> stored,
+                     std::shared_ptr<const ColumnLayout> layout);
+  /// set_stored for a flush that has saved the deferred writes up to `flush_timestamp` as a run.
+  /// `images` is empty, or by block.
+  void complete_run_flush(std::shared_ptr<const StoredRowset> stored,
+                          std::shared_ptr<const ColumnLayout> layout, const FlushedRuns& runs,
+                          std::span<const BlockImage> images, Timestamp flush_timestamp);
+  /// Requires !is_loaded(), and the blocks and the runs of get_stored().
+  void restore_blocks(std::vector<std::unique_ptr<Block>> stored_blocks,
+                      std::shared_ptr<const SavedWrites> saved_writes);
   /// One step of the eviction policy, after one for each block.
   void age_blocks();
   /// Counts deferred writes as strings in max_splittable_string_bytes.
@@ -103,7 +128,20 @@ struct Rowset {
     uint64_t later_min = 0;
   };
 
+  /// The unsaved deferred writes of the evicted blocks.
+  struct EvictedWrites {
+    explicit EvictedWrites(MemoryAccount& account) : charge(account) {}
+
+    /// By block.
+    std::vector<std::unique_ptr<DeferredWrites>> writes;
+    /// Of their cells, and of those that flushes have taken since.
+    std::vector<std::pair<uint32_t, PageSummary>> slot_summaries;
+    MemoryCharge charge;
+  };
+
   void update_key_bounds();
+  /// Moves them from the blocks to evicted_writes_.
+  void retain_deferred_writes();
 
   /// By block.
   std::vector<PrefixRange> block_prefixes_;
@@ -111,7 +149,12 @@ struct Rowset {
   std::vector<uint64_t> running_max_prefixes_;
   std::shared_ptr<const StoredRowset> stored_;
   std::shared_ptr<const ColumnLayout> stored_layout_;
-  PageableCharge block_charge_;
+  /// The runs of stored_. Null without one, and unless is_loaded().
+  std::shared_ptr<const SavedWrites> saved_writes_;
+  /// Null without one, and if is_loaded().
+  std::unique_ptr<EvictedWrites> evicted_writes_;
+  MemoryAccounts& accounts_;
+  BlockGroup group_;
   MemoryCharge pinned_charge_;
 };
 

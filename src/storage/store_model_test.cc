@@ -76,6 +76,15 @@ class ModelRun {
   uint64_t get_clustered_row_count() const { return clustered_row_count_; }
   uint64_t get_located_row_count() const { return located_row_count_; }
 
+  /// Makes nearly all writes stay deferred across flushes.
+  void postpone_folds() {
+    machine_.fault_probabilities = {{"storage.defer_write", 0.99}, {"storage.postpone_fold", 0.95}};
+  }
+  /// Covers the restarts too.
+  double count_run_section_reads() {
+    return earlier_section_read_count_ + machine_.get_counter_value("run_section_reads");
+  }
+
   bool checks_clustered_copies = false;
 
   void run_steps(size_t step_count, bool has_faults, bool has_aggregations) {
@@ -469,6 +478,7 @@ class ModelRun {
     store_.reset();
     if (random_.draw_bool(0.3)) machine_.options = draw_options(random_);
     machine_.cluster_version = kSupportedVersions.newest;
+    earlier_section_read_count_ = count_run_section_reads();
     machine_.restart_process(random_.draw_bool(0.7));
     auto opened = TabletStore::open_store(*machine_.context, directory_);
     if (!opened && opened.error().code == ErrorCode::kNotFound) {
@@ -564,17 +574,23 @@ class ModelRun {
   std::optional<ClusteringChecker> clustering_;
   uint64_t clustered_row_count_ = 0;
   uint64_t located_row_count_ = 0;
+  double earlier_section_read_count_ = 0;
 };
 
 /// Under a sanitizer, 30 seeds take over 10 minutes. So each test is a shard of the seeds.
 constexpr unsigned kShardCount = 10;
 
-void run_seeds(unsigned shard_index, bool has_faults, bool has_aggregations = false) {
-  unsigned first_seed = 1;
-  unsigned seed_count = 30;
+/// Returns the first seed and the number of seeds.
+std::pair<unsigned, unsigned> get_seed_range(unsigned default_count) {
+  std::pair range(1U, default_count);
   if (const char* seeds = std::getenv("NYALA_STORAGE_SEEDS")) {
-    ASSERT_EQ(2, std::sscanf(seeds, "%u:%u", &first_seed, &seed_count));
+    EXPECT_EQ(2, std::sscanf(seeds, "%u:%u", &range.first, &range.second));
   }
+  return range;
+}
+
+void run_seeds(unsigned shard_index, bool has_faults, bool has_aggregations = false) {
+  const auto [first_seed, seed_count] = get_seed_range(30);
   uint64_t cached_row_count = 0;
   uint64_t corrected_row_count = 0;
   for (unsigned index = shard_index; index < seed_count && !::testing::Test::HasFailure();
@@ -603,6 +619,22 @@ TEST_P(StoreModelTest, matches_model_across_maintenance_restarts_and_copies) {
 
 TEST_P(StoreModelTest, matches_model_across_power_loss_and_full_disk) {
   run_seeds(GetParam(), /*has_faults=*/true);
+}
+
+TEST_P(StoreModelTest, matches_model_with_write_runs) {
+  const auto [first_seed, seed_count] = get_seed_range(10);
+  double section_read_count = 0;
+  for (unsigned index = GetParam(); index < seed_count && !HasFailure(); index += kShardCount) {
+    const uint64_t seed = first_seed + index;
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ModelRun run(4 * seed + 1, /*has_version_column=*/seed % 3 == 0);
+    run.postpone_folds();
+    run.checks_clustered_copies = seed % 7 == 0;
+    run.run_steps(300, /*has_faults=*/seed % 2 == 0, /*has_aggregations=*/seed % 5 < 2);
+    section_read_count += run.count_run_section_reads();
+  }
+  RecordProperty("section_read_count", static_cast<int>(section_read_count));
+  EXPECT_GT(section_read_count, 0);
 }
 
 // draw_options omits this combination, whose cache sweeps are too slow for long runs.

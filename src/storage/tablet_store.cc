@@ -23,7 +23,7 @@ constexpr double kMinBusyCleanupBytes = 32 << 20;
 constexpr double kMinBusyCleanupShare = 0.125;
 
 double get_cleanup_score(const StoreState& state) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex) {
-  if (state.has_unsaved_merge || state.has_unsaved_index_change) return 1;
+  if (state.has_unsaved_merge || state.has_unsaved_index_change || state.is_fold_due) return 1;
   uint64_t freed_bytes = 0;
   for (const auto& [number, file] : state.unreferenced_files) {
     if (file.use_count() == 1) freed_bytes += file->size_bytes;

@@ -29,18 +29,28 @@ Schema make_schema() {
           .key_columns = {kKeyColumn}};
 }
 
+/// What the flushes do with deferred writes.
+enum class RunUse : uint8_t { kDefault, kFoldsRun, kAddsRun };
+
 /// A store with saved blocks, unsaved changes of some, and an empty cache.
 class ColdStore {
  public:
-  explicit ColdStore(const StorageOptions& options)
+  ColdStore(const StorageOptions& options, RunUse run_use)
       : machine_(1, options),
         store_(TabletStore::create_store(*machine_.context, "/data/tablet", make_schema())) {
     std::vector<int64_t> keys(kRowCount);
     std::ranges::iota(keys, 0);
     write_rows(kInsert, keys);
     flush_store();
+    if (run_use != RunUse::kDefault) {
+      machine_.fault_probabilities = {{"storage.defer_write", 1}, {"storage.postpone_fold", 1}};
+      write_rows(kUpsert, {5, kChangedKey, kChangedKey + 1});
+      flush_store();
+      EXPECT_GT(machine_.get_counter_value("run_bytes"), 0);
+    }
     write_rows(kUpdate, {3, kChangedKey});
     write_rows(kDelete, {kChangedKey + 1});
+    if (run_use == RunUse::kFoldsRun) machine_.fault_probabilities.erase("storage.postpone_fold");
     evict_cache();
   }
 
@@ -113,7 +123,7 @@ class ColdStore {
   std::unique_ptr<FlushJob> flush_;
 };
 
-void interrupt_each_read(Access access, Interruption interruption) {
+void interrupt_each_read(Access access, Interruption interruption, RunUse run_use) {
   for (const size_t cache_bytes : {size_t{0}, size_t{1} << 30}) {
     for (const size_t dirty_page_bytes : {size_t{0}, SIZE_MAX}) {
       const StorageOptions options{.block_cache_bytes = cache_bytes,
@@ -125,10 +135,17 @@ void interrupt_each_read(Access access, Interruption interruption) {
         SCOPED_TRACE(fmt::format("cache_bytes={} dirty_page_bytes={} interruption={} read_index={}",
                                  cache_bytes, dirty_page_bytes, std::to_underlying(interruption),
                                  read_index));
-        if (!ColdStore(options).check_access(access, interruption, read_index)) break;
+        if (!ColdStore(options, run_use).check_access(access, interruption, read_index)) break;
       }
       EXPECT_GT(read_index, 0);
     }
+  }
+}
+
+void interrupt_each_read(Access access, Interruption interruption) {
+  for (const RunUse run_use : {RunUse::kDefault, RunUse::kFoldsRun, RunUse::kAddsRun}) {
+    SCOPED_TRACE(fmt::format("run_use={}", std::to_underlying(run_use)));
+    interrupt_each_read(access, interruption, run_use);
   }
 }
 

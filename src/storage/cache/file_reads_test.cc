@@ -1,6 +1,7 @@
 // Counts the file reads of operations on a table that exceeds the cache.
 #include <gtest/gtest.h>
 
+#include "storage/block.h"
 #include "storage/cache/shared_context.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_machine.h"
@@ -84,6 +85,14 @@ class FileReadsTest : public ::testing::Test {
     return machine_.get_counter_value(counter) - initial_value;
   }
 
+  /// Scans so often that the flush folds the deferred writes into the pages.
+  void flush_after_scans() {
+    for (size_t count = 0; count < BlockGroup::kScansPerFold * kBlockCount; ++count)
+      measure_scan("file_reads");
+    evict_cache();
+    flush_store();
+  }
+
   void TearDown() override {
     flush_store();
     store_.reset();
@@ -112,11 +121,11 @@ TEST_F(FileReadsTest, column_of_a_complete_rowset_takes_one_read) {
 TEST_F(FileReadsTest, deletions_from_different_flushes_add_no_read) {
   for (const int64_t key : make_keys(7, kBlockCount, kBlockRowCount)) {
     write_rows(kDelete, {key});
-    flush_store();
+    flush_after_scans();
   }
   // This rewrites all page lists, and adds one run of deltas.
   write_rows(kUpdate, make_keys(0, kBlockCount, kBlockRowCount), kVersionLimit);
-  flush_store();
+  flush_after_scans();
   evict_cache();
   EXPECT_EQ(kScanReadCount + 1, measure_scan("file_reads"));
 }
@@ -129,7 +138,7 @@ TEST_F(FileReadsTest, bases_stay_adjacent_under_uneven_deferred_updates) {
       write_rows(kUpdate, make_keys(block * kBlockRowCount + round * 100, 50 + 4 * block),
                  kVersionLimit);
     }
-    flush_store();
+    flush_after_scans();
     evict_cache();
     const double read_count = measure_scan("file_reads");
     EXPECT_LE(read_count, kScanReadCount + 1) << "round=" << round;

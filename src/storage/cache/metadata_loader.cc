@@ -45,15 +45,18 @@ Result<void> load_directory(StoreState& state, StoreLock& lock, Rowset& rowset, 
     const std::shared_ptr<const StoredRowset> stored = rowset.get_stored();
     const std::shared_ptr<const ColumnLayout> layout = rowset.get_stored_layout();
     std::vector<std::unique_ptr<Block>> blocks;
+    std::shared_ptr<const SavedWrites> saved_writes;
     RETURN_IF_ERROR(run_unlocked(lock, [&]() -> Result<void> {
       state.context.evict_excess();
       state.context.metrics.directory_loads.Increment();
       ASSIGN_OR_RETURN(const std::vector<BlockImage> images, read_directory(*stored, layout));
       for (const BlockImage& image : images) blocks.push_back(state.create_block(image, *layout));
+      ASSIGN_OR_RETURN(saved_writes, SavedWrites::read_indexes(state.context, state.accounts.cache,
+                                                               stored, layout));
       return {};
     }));
     if (rowset.is_loaded() || rowset.get_stored() != stored) continue;
-    rowset.restore_blocks(std::move(blocks));
+    rowset.restore_blocks(std::move(blocks), std::move(saved_writes));
   }
   return {};
 }

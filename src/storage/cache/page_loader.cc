@@ -101,12 +101,13 @@ Result<void> load_absent_pages(StoreState& state, StoreLock& lock, Block& block,
     RETURN_IF_ERROR(fill_buffer(state, lock, block, columns, own_buffer));
     buffer = &own_buffer;
   }
-  for (const ColumnInfo* column : columns) {
-    while (!block.slots[column->slot].page) {
-      RETURN_IF_ERROR(try_load_page(state, lock, block, *column, *buffer));
-    }
+  // A flush that folds saved writes meanwhile evicts the pages that were loaded before.
+  while (true) {
+    const auto absent = std::ranges::find_if(
+        columns, [&](const ColumnInfo* column) { return !block.slots[column->slot].page; });
+    if (absent == columns.end()) return {};
+    RETURN_IF_ERROR(try_load_page(state, lock, block, **absent, *buffer));
   }
-  return {};
 }
 
 }  // namespace nyala::storage

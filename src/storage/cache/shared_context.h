@@ -27,6 +27,8 @@ struct StorageMetrics {
   prometheus::Counter& index_builds;
   prometheus::Counter& index_chunk_reads;
   prometheus::Counter& deferred_writes;
+  prometheus::Counter& run_bytes;
+  prometheus::Counter& run_section_reads;
   prometheus::Counter& undo_reads;
   prometheus::Counter& flushes;
   prometheus::Counter& flush_bytes;
@@ -70,6 +72,13 @@ class SharedContext final : public StorageContext {
   bool exceeds_cache() const { return stored_data.get_bytes() > options.block_cache_bytes; }
   /// Returns true for a pseudo-random share of the calls. See ReadAhead.
   bool draw_admission();
+  size_t get_cache_limit_bytes() const { return cache_limit_bytes_; }
+  /// For the fault sites that keep writes deferred. A write run takes many of their faults in a
+  /// row, so in some simulated processes nearly every call injects one.
+  bool should_inject_deferral(std::string_view site) const {
+    return has_frequent_deferrals_ ? environment.get_random().draw_bool(0.95)
+                                   : environment.should_inject_fault(site);
+  }
   /// Returns the limit of one ExtentBuffer.
   size_t get_read_ahead_bytes() const { return std::min<size_t>(cache_limit_bytes_ / 32, 2 << 20); }
   size_t get_key_location_bytes() const {
@@ -112,6 +121,7 @@ class SharedContext final : public StorageContext {
   void sweep_members(absl::FunctionRef<bool()> should_continue)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(members_mutex_);
 
+  const bool has_frequent_deferrals_ = environment.should_inject_fault("storage.defer_frequently");
   std::atomic<uint64_t> admission_count_ = 0;
   /// After a sweep that left an excess because of pins: the cache's size then, and the number of
   /// evictions that may still be skipped.

@@ -48,9 +48,7 @@ struct StoredPage {
 /// Slot::bounds and Slot::updated_at of one page, or of several together.
 struct PageSummary {
   void add_summary(const PageSummary& other) {
-    bounds.min = std::min(bounds.min, other.bounds.min);
-    bounds.max = std::max(bounds.max, other.bounds.max);
-    bounds.has_nulls |= other.bounds.has_nulls;
+    bounds.add_bounds(other.bounds);
     updated_at = std::max(updated_at, other.updated_at);
   }
 

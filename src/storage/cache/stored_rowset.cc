@@ -48,6 +48,25 @@ PageSummary summarize_column(const ColumnLayout& layout, const ColumnInfo& colum
   return summary;
 }
 
+void write_columns(ByteWriter& writer, std::span<const StoredRowset::Column> columns) {
+  writer.write_varint(columns.size());
+  for (const auto& [id, summary] : columns) {
+    write_column_code(writer, id);
+    writer.write_varint(summary.updated_at.value);
+    write_bounds(writer, summary.bounds);
+  }
+}
+
+std::vector<StoredRowset::Column> read_columns(ByteReader& reader) {
+  std::vector<StoredRowset::Column> columns(reader.read_count());
+  for (auto& [id, summary] : columns) {
+    id = read_column_code(reader);
+    summary.updated_at = read_timestamp(reader);
+    summary.bounds = read_bounds(reader);
+  }
+  return columns;
+}
+
 }  // namespace
 
 RowsetShape compute_shape(std::span<const BlockSummary* const> blocks) {
@@ -85,7 +104,8 @@ FileMap StoredRowset::get_files() const {
 
 size_t StoredRowset::get_size_bytes() const {
   size_t size_bytes = sizeof(StoredRowset) + shape.min_key.size() + shape.max_key.size() +
-                      columns.capacity() * sizeof(Column) + usages.capacity() * sizeof(Usage);
+                      (columns.capacity() + run_columns.capacity()) * sizeof(Column) +
+                      usages.capacity() * sizeof(Usage) + runs.capacity() * sizeof(WriteRun);
   for (const std::string& key : shape.sample_keys) size_bytes += sizeof(std::string) + key.size();
   return size_bytes;
 }
@@ -136,12 +156,7 @@ void write_stored_rowset(ByteWriter& writer, const StoredRowset& rowset) {
   writer.write_string(shape.max_key);
   writer.write_varint(shape.sample_keys.size());
   for (const std::string& key : shape.sample_keys) writer.write_string(key);
-  writer.write_varint(rowset.columns.size());
-  for (const auto& [id, summary] : rowset.columns) {
-    write_column_code(writer, id);
-    writer.write_varint(summary.updated_at.value);
-    write_bounds(writer, summary.bounds);
-  }
+  write_columns(writer, rowset.columns);
   writer.write_varint(rowset.usages.size());
   for (const StoredRowset::Usage& usage : rowset.usages) {
     write_file_share(writer, {usage.file, usage.size_bytes});
@@ -167,12 +182,7 @@ StoredRowset read_stored_rowset(ByteReader& reader, const Extent& directory, con
                                 .max_key = std::string(reader.read_string())}};
   rowset.shape.sample_keys.resize(reader.read_count());
   for (std::string& key : rowset.shape.sample_keys) key = reader.read_string();
-  rowset.columns.resize(reader.read_count());
-  for (auto& [id, summary] : rowset.columns) {
-    id = read_column_code(reader);
-    summary.updated_at = read_timestamp(reader);
-    summary.bounds = read_bounds(reader);
-  }
+  rowset.columns = read_columns(reader);
   rowset.usages.resize(reader.read_count());
   for (StoredRowset::Usage& usage : rowset.usages) {
     FileShare share = read_file_share(reader, files);
@@ -186,6 +196,19 @@ StoredRowset read_stored_rowset(ByteReader& reader, const Extent& directory, con
     reader.mark_failed();
   }
   return rowset;
+}
+
+void write_stored_runs(ByteWriter& writer, const StoredRowset& rowset) {
+  writer.write_varint(rowset.runs.size());
+  for (const WriteRun& run : rowset.runs) write_run_reference(writer, run);
+  write_columns(writer, rowset.run_columns);
+}
+
+void read_stored_runs(ByteReader& reader, const FileMap& files, StoredRowset& rowset) {
+  rowset.runs.resize(reader.read_count());
+  for (WriteRun& run : rowset.runs) run = read_run_reference(reader, files);
+  rowset.run_columns = read_columns(reader);
+  if (rowset.runs.size() > UINT8_MAX) reader.mark_failed();
 }
 
 }  // namespace nyala::storage

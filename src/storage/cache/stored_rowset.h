@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/cache/stored_block.h"
+#include "storage/format/write_run.h"
 #include "storage/history/history_retention.h"
 
 namespace nyala::storage {
@@ -51,14 +52,21 @@ struct StoredRowset {
   /// Returns a summary that covers the column in every block. `default_bounds` is for a column
   /// that was added later.
   PageSummary get_column_summary(ColumnId id, ValueBounds default_bounds) const;
-  /// Returns the files that the rowset refers to.
+  /// Returns the files that the directory and its blocks refer to.
   FileMap get_files() const;
   size_t get_size_bytes() const;
 
   Extent directory;
   RowsetShape shape;
+  /// They cover the runs too.
   std::vector<Column> columns;
-  /// Includes the directory. Undo that had expired at the time of writing has its own elements.
+  /// Oldest first. Their writes are later than the pages and the undo of their blocks, and `shape`
+  /// ignores them.
+  std::vector<WriteRun> runs;
+  /// The cells of the runs.
+  std::vector<Column> run_columns;
+  /// Includes the directory, but no run. Undo that had expired at the time of writing has its own
+  /// elements.
   std::vector<Usage> usages;
   /// The size of the directory and the page lists.
   uint64_t metadata_bytes = 0;
@@ -79,5 +87,8 @@ StoredRowset summarize_blocks(const ColumnLayout& layout, const Extent& director
 void write_stored_rowset(ByteWriter& writer, const StoredRowset& rowset);
 /// Marks `reader` failed on malformed input.
 StoredRowset read_stored_rowset(ByteReader& reader, const Extent& directory, const FileMap& files);
+// The same for `runs` and `run_columns`, which those two omit.
+void write_stored_runs(ByteWriter& writer, const StoredRowset& rowset);
+void read_stored_runs(ByteReader& reader, const FileMap& files, StoredRowset& rowset);
 
 }  // namespace nyala::storage

@@ -1,5 +1,6 @@
 #include "storage/format/manifest.h"
 
+#include "storage/history/undo_log.h"
 #include "storage/index/key_index.h"
 
 namespace nyala::storage {
@@ -29,6 +30,26 @@ static_assert(sizeof(Footer) == 32);
 bool has_indexed_rows(const Manifest& manifest) {
   return std::ranges::any_of(manifest.rowsets, [](const RowsetEntry& rowset) {
     return std::ranges::any_of(rowset.indexes, &IndexRun::has_rows, &StoredIndex::base);
+  });
+}
+
+bool has_write_runs(const Manifest& manifest) {
+  return std::ranges::any_of(manifest.rowsets, [](const RowsetEntry& rowset) {
+    return rowset.stored != nullptr && !rowset.stored->runs.empty();
+  });
+}
+
+bool needs_newest_format(const Manifest& manifest) {
+  return has_indexed_rows(manifest) || has_write_runs(manifest);
+}
+
+bool has_runs_of_unknown_column(const Manifest& manifest) {
+  const auto is_unknown = [&](const StoredRowset::Column& column) {
+    return column.id < kLastLockColumnId ? manifest.schema.find_column(column.id) == nullptr
+                                         : column.id == kAppendColumnId;
+  };
+  return std::ranges::any_of(manifest.rowsets, [&](const RowsetEntry& rowset) {
+    return rowset.stored != nullptr && std::ranges::any_of(rowset.stored->run_columns, is_unknown);
   });
 }
 
@@ -163,12 +184,13 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
   for (RowsetEntry& rowset : manifest.rowsets) rowset.is_inherited = read_flag(reader);
   // Format version 4 ends here.
   if (reader.is_at_end()) return;
+  std::vector<std::shared_ptr<StoredRowset>> summaries;
   for (RowsetEntry& rowset : manifest.rowsets) {
     if (!read_flag(reader)) continue;
-    rowset.stored = std::make_shared<const StoredRowset>(
-        read_stored_rowset(reader, rowset.directory, manifest.files));
+    rowset.stored = summaries.emplace_back(std::make_shared<StoredRowset>(
+        read_stored_rowset(reader, rowset.directory, manifest.files)));
   }
-  // Without an index, the manifest ends here.
+  // Without an index or a write run, the manifest ends here.
   if (reader.is_at_end()) return;
   for (RowsetEntry& rowset : manifest.rowsets) {
     rowset.indexes.resize(reader.read_count());
@@ -182,6 +204,9 @@ void read_manifest_body(ByteReader& reader, OpenFileCache& open_files, const std
       if (!is_valid_run(index.base)) reader.mark_failed();
     }
   }
+  // Without a write run, it ends here.
+  if (reader.is_at_end()) return;
+  for (const auto& summary : summaries) read_stored_runs(reader, manifest.files, *summary);
 }
 
 }  // namespace
@@ -221,14 +246,20 @@ std::string encode_manifest(const Manifest& manifest, uint64_t file_number) {
     output.write_fixed(rowset.stored != nullptr);
     if (rowset.stored != nullptr) write_stored_rowset(output, *rowset.stored);
   }
-  if (std::ranges::none_of(manifest.schema.columns, &ColumnSchema::is_indexed)) return encoded;
+  const bool has_runs = has_write_runs(manifest);
+  if (!has_runs && std::ranges::none_of(manifest.schema.columns, &ColumnSchema::is_indexed))
+    return encoded;
   for (const RowsetEntry& rowset : manifest.rowsets) {
     output.write_varint(rowset.indexes.size());
     for (const StoredIndex& index : rowset.indexes) write_stored_index(output, index);
   }
-  if (!has_indexed_rows(manifest)) return encoded;
+  if (!needs_newest_format(manifest)) return encoded;
   for (const RowsetEntry& rowset : manifest.rowsets) {
     for (const StoredIndex& index : rowset.indexes) output.write_fixed(index.base.has_rows);
+  }
+  if (!has_runs) return encoded;
+  for (const RowsetEntry& rowset : manifest.rowsets) {
+    if (rowset.stored != nullptr) write_stored_runs(output, *rowset.stored);
   }
   return encoded;
 }
@@ -237,7 +268,7 @@ Result<void> write_manifest(DataFileWriter& writer, const Manifest& manifest) {
   ASSIGN_OR_RETURN(const Extent extent,
                    writer.append_extent(encode_manifest(manifest, writer.get_file()->number)));
   return write_footer(writer, extent,
-                      has_indexed_rows(manifest) ? kFormatVersion : kBaseFormatVersion);
+                      needs_newest_format(manifest) ? kFormatVersion : kBaseFormatVersion);
 }
 
 Result<void> write_merge_footer(DataFileWriter& writer) {
@@ -261,11 +292,12 @@ Result<Manifest> decode_manifest(std::string_view encoded, OpenFileCache& open_f
   Result<Schema> schema = decode_schema(reader.read_string());
   Manifest manifest{.files = {{file->number, file}}};
   read_manifest_body(reader, open_files, directory, manifest);
-  if (!schema || reader.has_failed() || !reader.is_at_end()) {
+  if (schema) manifest.schema = std::move(*schema);
+  if (!schema || reader.has_failed() || !reader.is_at_end() ||
+      has_runs_of_unknown_column(manifest)) {
     return make_error(ErrorCode::kCorruption, "decode_manifest: malformed manifest: path={}",
                       file->path);
   }
-  manifest.schema = *std::move(schema);
   return manifest;
 }
 

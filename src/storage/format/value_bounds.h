@@ -68,6 +68,12 @@ struct ValueBounds {
     max = std::max(max, prefix);
   }
 
+  void add_bounds(const ValueBounds& other) {
+    min = std::min(min, other.min);
+    max = std::max(max, other.max);
+    has_nulls |= other.has_nulls;
+  }
+
   /// A kBytes result refers to `scratch`.
   BlockStatistics get_statistics(PhysicalType type, StringScratch& scratch) const;
 

@@ -105,6 +105,10 @@ bool UndoLog::collect_records(Timestamp timestamp, size_t max_count,
   return true;
 }
 
+std::string_view get_encoded_record(const UndoRecord& record) {
+  return {record.cells.data(), record.cells.size() + sizeof(RecordTrailer)};
+}
+
 Timestamp get_last_timestamp(std::string_view records) {
   return {
       load_unaligned<RecordTrailer>(&records[records.size() - sizeof(RecordTrailer)]).timestamp};

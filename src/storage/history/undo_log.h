@@ -146,6 +146,9 @@ class UndoLog {
 Result<size_t> split_records(std::string_view records, Timestamp timestamp,
                              std::vector<UndoRecord>& output);
 
+/// Returns a result of split_records with its trailer.
+std::string_view get_encoded_record(const UndoRecord& record);
+
 /// Requires well-formed, non-empty `records`.
 Timestamp get_last_timestamp(std::string_view records);
 

@@ -55,26 +55,39 @@ Result<void> move_extent(const FlushTarget& target, const ExtentBuffer& buffer,
   return {};
 }
 
-Result<void> BlockFlusher::open_block(Block& block) {
-  StoreLock lock(state_.mutex);
+Result<SavedBlockWrites> BlockFlusher::capture_changes(StoreLock& lock, Block& block) {
   ASSIGN_OR_RETURN(const size_t row_count, reader_.open_block(lock, block));
   previous_ = block.get_image();
+  if (changes_ == PageChanges::kNone) {
+    summary_ = previous_.block->summary;
+    return SavedBlockWrites();
+  }
   summary_ = block.summary;
   const bool has_deferred_write = block.has_deferred_write(target_.timestamp);
-  slots_.resize(target_.layout.get_slot_count());
   for (const ColumnInfo& column : target_.layout.get_columns()) {
     const Slot& slot = block.slots[column.slot];
     const bool has_deferred_cells = has_deferred_write && slot.has_deferred_cells;
     slots_[column.slot] = {slot.is_dirty, slot.updated_at, slot.bounds, has_deferred_cells,
                            has_deferred_cells ? slot.page : Page()};
   }
-  if (has_deferred_write) deferred_chunks_ = block.deferred->collect_chunks();
+  if (has_deferred_write && block.deferred != nullptr)
+    deferred_chunks_ = block.deferred->collect_chunks();
   block.undo.collect_chunks({}, undo_chunks_);
-  lock.unlock();
-
   summary_.row_count = static_cast<uint32_t>(row_count);
   summary_.deleted_row_count = previous_.block ? previous_.block->summary.deleted_row_count : 0;
   summary_.appended_at = std::min(summary_.appended_at, target_.timestamp);
+  return block.get_saved_writes();
+}
+
+Result<void> BlockFlusher::open_block(Block& block, SavedWriteReader& saved_write_reader) {
+  slots_.resize(target_.layout.get_slot_count());
+  StoreLock lock(state_.mutex);
+  ASSIGN_OR_RETURN(const SavedBlockWrites saved_writes, capture_changes(lock, block));
+  lock.unlock();
+  if (saved_writes) {
+    ASSIGN_OR_RETURN(UndoChunk chunk, saved_write_reader.read_records(saved_writes));
+    deferred_chunks_.insert(deferred_chunks_.begin(), std::move(chunk));
+  }
   pages_.resize(slots_.size());
   if (previous_.pages == nullptr) return {};
   for (const ColumnInfo& column : target_.layout.get_columns()) {
@@ -117,7 +130,12 @@ Result<void> BlockFlusher::apply_deferred_writes() {
       undo.add_cell(id, previous);
       summary_.string_bytes += get_size_change(*column, previous, value);
       slot.page.set_value(record.row, value);
-      if (!std::exchange(slot.is_changed, true)) loaded = load_delta_rows(*column);
+      if (!std::exchange(slot.is_changed, true)) {
+        loaded = load_delta_rows(*column);
+        // The slot's bounds may cover the saved writes of the whole rowset.
+        if (pages_[column->slot].has_base()) slot.bounds = pages_[column->slot].bounds;
+      }
+      slot.bounds.add_value(value);
       if (slot.delta_rows != nullptr) set_bit(slot.delta_rows->data(), record.row);
     });
     if (undo.has_cells()) undo_records += undo.finish_record(record.timestamp, record.row);
@@ -225,8 +243,10 @@ Result<void> BlockFlusher::write_column(const ColumnInfo& column, bool rewrites_
     uint32_t& deleted_row_count = summary_.deleted_row_count = 0;
     for (size_t row = 0; row < row_count; ++row) deleted_row_count += page.is_null(row) ? 0 : 1;
   } else if (stored.has_base() && column.id != kLastLockColumnId) {
-    // A write may have followed the base at the same timestamp.
-    if (target_.timestamps.is_shifted(stored.base_timestamp)) {
+    // A write may have followed the base at the same timestamp. If an earlier flush has saved it in
+    // a run, its shift may have been discarded since.
+    if (target_.timestamps.is_shifted(stored.base_timestamp) ||
+        (changes_ == PageChanges::kUnsavedAndRuns && stored.base_timestamp)) {
       stored.base_timestamp = stored.base_timestamp - 1;
     }
     ASSIGN_OR_RETURN(auto rows, find_delta_rows(slot, stored, row_count));

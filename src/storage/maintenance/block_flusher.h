@@ -26,18 +26,29 @@ struct DeltaCost {
   size_t base_bytes = 0;
 };
 
+/// Which changes of a rowset a flush writes to its pages.
+enum class PageChanges : uint8_t {
+  /// It only moves extents.
+  kNone,
+  /// Dirty pages and deferred writes, in a rowset without a write run.
+  kUnsaved,
+  kUnsavedAndRuns,
+};
+
 /// Writes the pages of one block. Its methods are called in the order of their declaration, for
 /// several blocks in turn. It reads as a snapshot does, so the writer continues meanwhile.
 class BlockFlusher {
  public:
   /// `buffer` spares reads of the extents that it has.
-  BlockFlusher(StoreState& state, const FlushTarget& target, const ExtentBuffer& buffer)
+  BlockFlusher(StoreState& state, const FlushTarget& target, const ExtentBuffer& buffer,
+               PageChanges changes)
       : state_(state),
         target_(target),
         buffer_(buffer),
+        changes_(changes),
         reader_(state, target.layout, target.timestamp) {}
 
-  Result<void> open_block(Block& block);
+  Result<void> open_block(Block& block, SavedWriteReader& saved_write_reader);
   /// Returns about the size of the private pages that apply_deferred_writes creates.
   size_t estimate_page_bytes() const;
   /// Appends the extents that apply_deferred_writes reads.
@@ -81,6 +92,8 @@ class BlockFlusher {
     std::vector<uint16_t> rows;
   };
 
+  /// Returns the block's saved writes.
+  Result<SavedBlockWrites> capture_changes(StoreLock& lock, Block& block);
   /// Sets CapturedSlot::delta_rows to the rows of the saved delta.
   Result<void> load_delta_rows(const ColumnInfo& column);
   /// Returns the values at the flush's timestamp.
@@ -95,6 +108,7 @@ class BlockFlusher {
   StoreState& state_;
   const FlushTarget& target_;
   const ExtentBuffer& buffer_;
+  const PageChanges changes_;
   BlockReader reader_;
   /// As the previous flush or the merge wrote the block.
   BlockImage previous_;

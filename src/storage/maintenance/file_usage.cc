@@ -65,6 +65,7 @@ void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredRowset& stored
     }
   };
   std::ranges::for_each(stored.usages, add_usage);
+  for (const WriteRun& run : stored.runs) add_usage({run.index.file, run.get_size_bytes()});
   for (const StoredIndex& index : rowset.indexes) {
     for (const IndexRun* run : {&index.base, &index.delta}) {
       if (run->chunk_table) add_usage({run->chunk_table.file, run->get_size_bytes()});

@@ -173,12 +173,18 @@ void Flush::install_result() {
     // The summary comes first, because it stands in for the slots that are evicted afterwards.
     if (flushed.entry.stored != rowset.get_stored()) {
       const StoreLock lock(state.mutex);
-      rowset.set_stored(flushed.entry.stored, layout_);
+      if (flushed.runs) {
+        rowset.complete_run_flush(flushed.entry.stored, layout_, *flushed.runs, flushed.blocks,
+                                  timestamp_);
+      } else {
+        rowset.complete_fold(flushed.entry.stored, layout_);
+      }
     }
     for (const FlushedIndex& changed : flushed.indexes) {
       const StoreLock lock(state.mutex);
       changed.index->complete_flush(changed.stored);
     }
+    if (flushed.runs) continue;
     for (size_t index = 0; index < flushed.blocks.size(); ++index) {
       BlockImage replaced;  // Destroyed after the lock is released.
       const StoreLock lock(state.mutex);
@@ -203,6 +209,9 @@ void Flush::install_result() {
   state.durable = std::move(result_);
   state.stored_data.set_bytes(state.durable.file_usage.get_row_bytes());
   state.has_unsaved_merge = false;
+  state.is_fold_due = std::ranges::any_of(state.live->get_rowsets(), [](const auto& rowset) {
+    return rowset->has_runs() && rowset->has_costly_reads();
+  });
   // After a schema change during the flush, another one must examine the indexes.
   state.has_unsaved_index_change &=
       state.layout != layout_ ||

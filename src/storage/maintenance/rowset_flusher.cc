@@ -33,7 +33,9 @@ RowsetFlusher::RowsetFlusher(StoreState& state, const FlushTarget& target,
       layout_(std::move(layout)),
       charge_(charge),
       undo_flusher_(target),
-      buffer_(state.context.working_memory) {}
+      run_flusher_(state, target),
+      buffer_(state.context.working_memory),
+      saved_write_reader_(state.context) {}
 
 bool RowsetFlusher::has_dropped_column(const Rowset& rowset) const {
   const ColumnLayout* previous = rowset.get_stored_layout().get();
@@ -51,12 +53,14 @@ bool RowsetFlusher::must_examine(const StoredRowset& stored, bool is_tail) const
          });
 }
 
+void RowsetFlusher::set_writers(DataFileWriter& writer, DataFileWriter& survivor_writer) {
+  const FlushTarget& base = flush_target_;
+  target_.emplace(base.layout, base.timestamp, base.timestamps, base.retained, base.emptied_files,
+                  writer, survivor_writer);
+}
+
 void RowsetFlusher::choose_target(const FlushedRowset& flushed) {
   const FlushTarget& base = flush_target_;
-  const auto set_writers = [&](DataFileWriter& writer, DataFileWriter& survivor_writer) {
-    target_.emplace(base.layout, base.timestamp, base.timestamps, base.retained, base.emptied_files,
-                    writer, survivor_writer);
-  };
   const StoredRowset* previous = flushed.entry.stored.get();
   SharedContext& context = state_.context;
   // Each flush of the tail has left a few of its blocks in another file, and a cold scan would need
@@ -86,8 +90,9 @@ std::vector<RowsetFlusher::ChangedBlock> RowsetFlusher::find_changed_blocks(
     StoreLock lock(state_.mutex);
     Block& block = *flushed.rowset->blocks[index];
     const StoredBlock* stored = flushed.blocks.emplace_back(block.get_image()).block.get();
-    const bool has_writes = block.has_dirty_page || !block.undo.is_empty() ||
-                            block.has_deferred_write(target_->timestamp);
+    const bool has_writes =
+        page_changes_ != PageChanges::kNone && (block.has_dirty_page || !block.undo.is_empty() ||
+                                                block.has_deferred_write(target_->timestamp));
     lock.unlock();
     const bool may_grow = flushed.entry.is_tail && index + 1 == flushed.block_count;
     const bool needs_page_list = has_writes || drops_pages || stored == nullptr ||
@@ -109,16 +114,37 @@ Result<void> RowsetFlusher::flush_rowset(FlushedRowset& flushed) {
   if (previous != nullptr) flushed.entry.directory = previous->directory;
   flushed.blocks.clear();
   choose_target(flushed);
-  const bool is_stale = previous == nullptr || must_examine(*previous, flushed.entry.is_tail) ||
-                        has_dropped_column(rowset);
-  {
-    StoreLock lock(state_.mutex);
-    if (!is_stale && !rowset.has_unsaved_blocks()) return {};
-    RETURN_IF_ERROR(load_rowset(state_, lock, rowset, flushed.pins));
-    rowset_hash_ = hash_bytes(rowset.min_key);
-  }
+  const bool drops_pages = has_dropped_column(rowset);
+  const bool is_stale =
+      previous == nullptr || must_examine(*previous, flushed.entry.is_tail) || drops_pages;
+  StoreLock lock(state_.mutex);
+  if (!is_stale && !rowset.has_unsaved_blocks() && !run_flusher_.has_work(rowset)) return {};
+  const bool saves_run =
+      !drops_pages && !flushed.entry.is_tail && run_flusher_.capture_writes(rowset);
+  page_changes_ = saves_run           ? PageChanges::kNone
+                  : rowset.has_runs() ? PageChanges::kUnsavedAndRuns
+                                      : PageChanges::kUnsaved;
+  const bool writes_blocks = is_stale || !saves_run;
+  if (writes_blocks) RETURN_IF_ERROR(load_rowset(state_, lock, rowset, flushed.pins));
+  rowset_hash_ = hash_bytes(rowset.min_key);
+  lock.unlock();
+  if (writes_blocks) RETURN_IF_ERROR(write_blocks(flushed));
+  return saves_run ? run_flusher_.write_run(*previous, flushed) : Result<void>();
+}
+
+Result<void> RowsetFlusher::write_blocks(FlushedRowset& flushed) {
+  const std::shared_ptr<const StoredRowset> previous = flushed.entry.stored;
   std::vector<ChangedBlock> changed_blocks = find_changed_blocks(flushed);
-  if (changed_blocks.empty() && !target_->must_move(flushed.entry.directory)) return {};
+  if (changed_blocks.empty() && !target_->must_move(flushed.entry.directory) &&
+      page_changes_ != PageChanges::kUnsavedAndRuns) {
+    return {};
+  }
+  // The deltas and page lists stay until the next fold, and so outlive the runs in this flush's
+  // file.
+  if (page_changes_ != PageChanges::kUnsaved &&
+      std::ranges::any_of(changed_blocks, &ChangedBlock::needs_page_list)) {
+    set_writers(flush_target_.survivor_writer, flush_target_.survivor_writer);
+  }
 
   std::vector<ChangedBlock*> paged_blocks;
   for (ChangedBlock& changed : changed_blocks) {
@@ -182,8 +208,8 @@ Result<size_t> RowsetFlusher::write_group(std::span<ChangedBlock* const> blocks,
   while (flushers.size() < loaded_blocks.size() &&
          page_bytes < std::max(kMinGroupPageBytes, limit_bytes)) {
     Block& block = *loaded_blocks[flushers.size()];
-    BlockFlusher& flusher = flushers.emplace_back(state_, *target_, buffer_);
-    RETURN_IF_ERROR(flusher.open_block(block));
+    BlockFlusher& flusher = flushers.emplace_back(state_, *target_, buffer_, page_changes_);
+    RETURN_IF_ERROR(flusher.open_block(block, saved_write_reader_));
     flusher.collect_deferred_extents(extents);
     page_bytes += flusher.estimate_page_bytes();
   }

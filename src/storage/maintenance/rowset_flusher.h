@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "storage/maintenance/block_flusher.h"
+#include "storage/maintenance/run_flusher.h"
 
 namespace nyala::storage {
 
@@ -29,6 +30,8 @@ struct FlushedRowset {
   RowsetPins pins;
   /// The indexes that it had when the flush began.
   std::vector<FlushedIndex> indexes;
+  /// Set if the flush leaves its writes deferred. It then at most moves pages.
+  std::optional<FlushedRuns> runs;
 };
 
 /// Reads only the metadata of the blocks that change. Requires being the maintenance operation.
@@ -38,7 +41,7 @@ class RowsetFlusher {
   RowsetFlusher(StoreState& state, const FlushTarget& target,
                 std::shared_ptr<const ColumnLayout> layout, MemoryCharge& charge);
 
-  /// Sets the directory and the summary in `flushed.entry`, its blocks and pins, and
+  /// Sets the directory and the summary in `flushed.entry`, its blocks, pins and runs, and
   /// FlushedIndex::changed_blocks.
   Result<void> flush_rowset(FlushedRowset& flushed);
   uint64_t get_undo_bytes() const { return undo_flusher_.get_written_bytes(); }
@@ -58,8 +61,11 @@ class RowsetFlusher {
   bool has_dropped_column(const Rowset& rowset) const;
   /// Returns true if `stored` cannot stay as it is even without a write.
   bool must_examine(const StoredRowset& stored, bool is_tail) const;
+  void set_writers(DataFileWriter& writer, DataFileWriter& survivor_writer);
   /// Sets target_ for `flushed`.
   void choose_target(const FlushedRowset& flushed);
+  /// Writes the blocks that change and the directory. Requires that the rowset is pinned.
+  Result<void> write_blocks(FlushedRowset& flushed);
   /// Also fills flushed.blocks with the previous images.
   std::vector<ChangedBlock> find_changed_blocks(FlushedRowset& flushed) const;
   /// Writes the pages, Bloom filters and undo of some leading `blocks`, and returns their number.
@@ -74,11 +80,14 @@ class RowsetFlusher {
   std::optional<FlushTarget> target_;
   /// Of the current rowset's least key.
   uint64_t rowset_hash_ = 0;
+  PageChanges page_changes_ = PageChanges::kUnsaved;
   bool has_defragmented_rowset_ = false;
   const std::shared_ptr<const ColumnLayout> layout_;
   MemoryCharge& charge_;
   UndoFlusher undo_flusher_;
+  RunFlusher run_flusher_;
   ExtentBuffer buffer_;
+  SavedWriteReader saved_write_reader_;
 };
 
 }  // namespace nyala::storage

@@ -34,6 +34,20 @@ Result<void> collect_extents(SharedContext& context, BlockImage image,
   return {};
 }
 
+/// Returns the size of the write runs of `rowset`.
+Result<size_t> verify_write_runs(SharedContext& context, const StoredRowset& rowset) {
+  size_t size_bytes = 0;
+  for (const WriteRun& run : rowset.runs) {
+    ASSIGN_OR_RETURN(const RunIndex index, read_run_index(run, rowset.shape.block_count,
+                                                          ExtentBuffer(context.working_memory)));
+    std::vector<Extent> extents;
+    for (const RunSection& section : index) extents.push_back(section.location.get_extent(run));
+    RETURN_IF_ERROR(verify_extents(context, extents));
+    size_bytes += run.get_size_bytes();
+  }
+  return size_bytes;
+}
+
 /// Returns the size of the saved indexes of `rowset`.
 Result<size_t> verify_indexes(const StoreState& state, const Rowset& rowset) {
   std::vector<StoredIndex> indexes;
@@ -82,6 +96,10 @@ Result<bool> scrub_blocks(const StoreState& state, size_t target_bytes, ScrubPos
     if (next.block_index < blocks.size()) continue;
     ASSIGN_OR_RETURN(const size_t index_bytes, verify_indexes(state, *rowsets[next.rowset_index]));
     size_bytes += index_bytes;
+    if (stored != nullptr) {
+      ASSIGN_OR_RETURN(const size_t run_bytes, verify_write_runs(state.context, *stored));
+      size_bytes += run_bytes;
+    }
     next = {next.rowset_index + 1};
   }
   position = next;

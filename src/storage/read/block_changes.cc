@@ -243,7 +243,11 @@ class ChangeReader {
     RETURN_IF_ERROR(add_cost(page_cost * std::ranges::count_if(columns_, is_absent)));
     RETURN_IF_ERROR(load_pages(state_, lock_, block, columns_));
     if (!has_undo_in_memory(state_, block, timestamps_[0]) ||
-        !versions_.find_rows(block, timestamps_)) {
+        block.get_last_saved_write_time() > timestamps_[0] ||
+        !versions_.find_rows(block, timestamps_) ||
+        (block.saved_writes != nullptr &&
+         std::ranges::any_of(versions_.get_rows(),
+                             [&](size_t row) { return block.has_saved_write(row); }))) {
       return false;
     }
     RETURN_IF_ERROR(add_cost(versions_.get_cost()));

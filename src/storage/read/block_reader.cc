@@ -109,38 +109,62 @@ Result<Value> BlockReader::read_cell(const ColumnInfo& column, size_t row,
     ASSIGN_OR_RETURN(value, load_cell(lock));
   }
   if (!needs_reverts(block_->slots[column.slot])) return value;
-  RETURN_IF_ERROR(collect_reverts(lock, column));
+  RETURN_IF_ERROR(collect_reverts(lock, column, row));
   lock.unlock();
   const std::span<const RevertSet::Cell> cells = reverts_.get_cells(column);
   const auto cell = std::ranges::find(cells, row, &RevertSet::Cell::row);
   return cell != cells.end() ? copy_value(cell->value) : value;
 }
 
-Result<void> BlockReader::collect_reverts(StoreLock& lock, const ColumnInfo& column) {
+Result<void> BlockReader::collect_reverts(StoreLock& lock, const ColumnInfo& column,
+                                          std::optional<size_t> row) {
   if (!undo_version_) select_columns();
-  if (!reverts_.is_selected(column)) reset_reverts();
-  std::vector<UndoChunk> deferred;
-  if (!std::exchange(has_deferred_records_, true)) deferred = collect_deferred_chunks();
+  if (!reverts_.is_selected(column) || (deferred_row_ && deferred_row_ != row)) reset_reverts();
+  if (std::exchange(has_deferred_records_, true) || !block_->has_deferred_writes())
+    return update_reverts(lock);
+  if (block_->saved_writes != nullptr) deferred_row_ = row;
+  DeferredRecords deferred = capture_deferred_records(row);
   RETURN_IF_ERROR(update_reverts(lock));
-  if (deferred.empty()) return {};
-  return run_unlocked(lock, [&] { return add_deferred_records(deferred); });
+  return run_unlocked(lock, [&]() -> Result<void> {
+    RETURN_IF_ERROR(read_saved_writes(deferred, row));
+    return add_deferred_records(deferred.chunks);
+  });
 }
 
 Result<const RevertSet*> BlockReader::read_changes() {
   StoreLock lock(state_.mutex);
   // Collected first, because the writer may turn them into undo once the lock is released.
-  const std::vector<UndoChunk> deferred = collect_deferred_chunks();
+  DeferredRecords deferred = capture_deferred_records(std::nullopt);
+  if (block_->get_last_saved_write_time() <= timestamp_) deferred.saved = {};
   RETURN_IF_ERROR(update_reverts(lock));
   lock.unlock();
-  for (const UndoRecord& record : split_chunks(deferred, timestamp_, kMaxTimestamp)) {
+  RETURN_IF_ERROR(read_saved_writes(deferred, std::nullopt));
+  for (const UndoRecord& record : split_chunks(deferred.chunks, timestamp_, kMaxTimestamp)) {
     RETURN_IF_ERROR(reverts_.add_record(record));
   }
   return &reverts_;
 }
 
-std::vector<UndoChunk> BlockReader::collect_deferred_chunks() const {
-  return block_->deferred != nullptr ? block_->deferred->collect_chunks()
-                                     : std::vector<UndoChunk>();
+BlockReader::DeferredRecords BlockReader::capture_deferred_records(std::optional<size_t> row) {
+  DeferredRecords records;
+  if (block_->deferred != nullptr) records.chunks = block_->deferred->collect_chunks();
+  if (!row || block_->has_saved_write(*row)) records.saved = block_->get_saved_writes();
+  if (records.saved || (!row && !records.chunks.empty())) {
+    BlockGroup& group = block_->get_group();
+    ++group.deferred_read_count;
+    state_.is_fold_due |= group.has_runs && group.has_costly_reads();
+  }
+  return records;
+}
+
+Result<void> BlockReader::read_saved_writes(DeferredRecords& records, std::optional<size_t> row) {
+  if (!records.saved) return {};
+  if (load_mode_ == LoadMode::kCachedOnly) return make_not_cached_error();
+  if (saved_write_reader_ == nullptr)
+    saved_write_reader_ = std::make_unique<SavedWriteReader>(state_.context);
+  ASSIGN_OR_RETURN(UndoChunk chunk, saved_write_reader_->read_records(records.saved, row));
+  records.chunks.insert(records.chunks.begin(), std::move(chunk));
+  return {};
 }
 
 bool BlockReader::is_worth_caching() const {
@@ -151,6 +175,7 @@ void BlockReader::reset_reverts() {
   reverts_.clear_cells();
   undo_record_count_ = 0;
   has_deferred_records_ = false;
+  deferred_row_.reset();
   undo_version_.reset();
   complete_through_ = timestamp_;
 }
@@ -170,7 +195,9 @@ Result<void> BlockReader::update_reverts(StoreLock& lock) {
   // A write that is in progress may add records, and a deferred one gets its record later. So the
   // records after both are read again.
   Timestamp complete_through = state_.log_time;
-  if (block_->deferred != nullptr) {
+  if (block_->saved_writes != nullptr) {
+    complete_through = {};
+  } else if (block_->deferred != nullptr) {
     complete_through = std::min(complete_through, block_->deferred->get_first_timestamp() - 1);
   }
   const Timestamp after = complete_through_;

@@ -50,10 +50,21 @@ class BlockReader {
   Result<const RevertSet*> read_changes();
 
  private:
-  std::vector<UndoChunk> collect_deferred_chunks() const;
-  /// Makes reverts_ complete for the values of `column` that were read in this hold of `lock`.
-  /// May release it meanwhile.
-  Result<void> collect_reverts(StoreLock& lock, const ColumnInfo& column)
+  /// The deferred writes of the block in one hold of the mutex.
+  struct DeferredRecords {
+    SavedBlockWrites saved;
+    std::vector<UndoChunk> chunks;
+  };
+
+  /// With `row`, it may omit the saved records of the other rows.
+  DeferredRecords capture_deferred_records(std::optional<size_t> row)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  /// Moves the saved records to the front of the chunks. Requires that the mutex is not held.
+  Result<void> read_saved_writes(DeferredRecords& records, std::optional<size_t> row);
+  /// Makes reverts_ complete for the values of `column` that were read in this hold of `lock`, or
+  /// only for that of `row`. May release it meanwhile.
+  Result<void> collect_reverts(StoreLock& lock, const ColumnInfo& column,
+                               std::optional<size_t> row = {})
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   void reset_reverts();
   /// Restricts reverts_ to the expected columns that need it, if any are expected.
@@ -81,6 +92,10 @@ class BlockReader {
   RevertSet reverts_;
   size_t undo_record_count_ = 0;
   bool has_deferred_records_ = false;
+  /// Set if reverts_ has the deferred records of only this row.
+  std::optional<size_t> deferred_row_;
+  /// Created on first use.
+  std::unique_ptr<SavedWriteReader> saved_write_reader_;
   /// reverts_ has every undo record in (timestamp_, complete_through_].
   Timestamp complete_through_;
   /// The version of the block's undo log at the last update, if there was one.

@@ -14,7 +14,8 @@ ValueBounds get_default_bounds(const ColumnInfo& column) {
 }
 
 Timestamp get_last_write_time(const Block& block) {
-  Timestamp time = std::max(block.summary.appended_at, block.undo.get_last_timestamp());
+  Timestamp time = std::max({block.summary.appended_at, block.undo.get_last_timestamp(),
+                             block.get_last_saved_write_time()});
   if (block.deferred != nullptr) time = std::max(time, block.deferred->get_last_timestamp());
   // The saved undo is older than any in memory.
   if (block.undo.is_empty() && block.stored != nullptr && !block.stored->undo_segments.empty()) {
@@ -36,15 +37,17 @@ PageSummary RowsetStatistics::SlotColumn::summarize_blocks(size_t first_block,
 
 PageSummary RowsetStatistics::get_stored_summary(uint32_t slot_index,
                                                  ValueBounds default_bounds) const {
-  const ColumnInfo* column = rowset_.get_stored_layout()->find_column_in_slot(slot_index);
-  if (column == nullptr) return {default_bounds};
-  const StoredRowset& stored = *rowset_.get_stored();
-  // The summaries are usually in the order of the layout. A search would load many cache lines.
-  const size_t index = rowset_.get_stored_layout()->get_index(*column);
-  if (index < stored.columns.size() && stored.columns[index].id == column->id) {
-    return stored.columns[index].summary;
+  PageSummary summary{default_bounds};
+  if (const ColumnInfo* column = rowset_.get_stored_layout()->find_column_in_slot(slot_index)) {
+    const StoredRowset& stored = *rowset_.get_stored();
+    // The summaries are usually in the order of the layout. A search would load many cache lines.
+    const size_t index = rowset_.get_stored_layout()->get_index(*column);
+    summary = index < stored.columns.size() && stored.columns[index].id == column->id
+                  ? stored.columns[index].summary
+                  : stored.get_column_summary(column->id, default_bounds);
   }
-  return stored.get_column_summary(column->id, default_bounds);
+  summary.add_summary(rowset_.get_evicted_summary(slot_index));
+  return summary;
 }
 
 void RowsetStatistics::copy_slot(SlotColumn& column, size_t block_index) const {

@@ -50,7 +50,8 @@ class RowsetStatistics {
     std::vector<Timestamp> update_times;
   };
 
-  /// Returns a summary that covers the saved pages of a slot in all blocks.
+  /// Returns a summary that covers the saved cells of a slot in all blocks. While the blocks are
+  /// evicted, it covers the unsaved ones too.
   PageSummary get_stored_summary(uint32_t slot_index, ValueBounds default_bounds) const;
   void copy_slot(SlotColumn& column, size_t block_index) const;
   /// Updates the members by block, and marks the blocks that are new or have changed as stale.

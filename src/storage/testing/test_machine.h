@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <string>
 
@@ -43,11 +44,16 @@ class HookedFile final : public File {
   std::function<void()>& after_read_;
 };
 
+/// By site, for those that do not have the simulator's.
+using FaultProbabilities = std::map<std::string, double, std::less<>>;
+
 /// Forwards to another environment, and runs a hook before each creation, rename and directory
 /// sync. That lets a single-threaded test write in the middle of a flush or merge.
 class HookedEnvironment final : public Environment, private FileSystem {
  public:
-  explicit HookedEnvironment(Environment& base) : base_(base), files_(base.get_file_system()) {}
+  /// `fault_probabilities` must outlive it.
+  HookedEnvironment(Environment& base, const FaultProbabilities& fault_probabilities)
+      : base_(base), files_(base.get_file_system()), fault_probabilities_(fault_probabilities) {}
 
   EventLoop& get_loop() override { return base_.get_loop(); }
   Executor& get_executor() override { return base_.get_executor(); }
@@ -59,7 +65,9 @@ class HookedEnvironment final : public Environment, private FileSystem {
   void abort_process(const Error& reason) override { base_.abort_process(reason); }
   void stop_tasks() override { base_.stop_tasks(); }
   bool should_inject_fault(std::string_view site) override {
-    return base_.should_inject_fault(site);
+    const auto entry = fault_probabilities_.find(site);
+    return entry != fault_probabilities_.end() ? get_random().draw_bool(entry->second)
+                                               : base_.should_inject_fault(site);
   }
 
   std::function<void()> before_file_operation = [] {};
@@ -99,6 +107,7 @@ class HookedEnvironment final : public Environment, private FileSystem {
 
   Environment& base_;
   FileSystem& files_;
+  const FaultProbabilities& fault_probabilities_;
 };
 
 class TestMachine {
@@ -154,10 +163,12 @@ class TestMachine {
   /// These two take effect at the next restart.
   StorageOptions options;
   ClusterVersion cluster_version;
+  FaultProbabilities fault_probabilities;
 
  private:
   void start_process() {
-    environment = std::make_unique<HookedEnvironment>(machine.start_process([] {}));
+    environment =
+        std::make_unique<HookedEnvironment>(machine.start_process([] {}), fault_probabilities);
     environment->get_version_gate().observe_cluster_version(cluster_version);
     context = StorageContext::create_context(*environment, options);
   }

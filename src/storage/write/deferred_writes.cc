@@ -50,6 +50,12 @@ void DeferredWrites::visit_all_cells(
   }
 }
 
+void discard_writes_through(std::unique_ptr<DeferredWrites>& writes, Timestamp timestamp) {
+  if (writes == nullptr || writes->get_first_timestamp() > timestamp) return;
+  if (writes->get_last_timestamp() <= timestamp) return writes.reset();
+  writes->discard_through(timestamp);
+}
+
 std::vector<UndoRecord> split_chunks(std::span<const UndoChunk> chunks, Timestamp after,
                                      Timestamp through) {
   std::vector<UndoRecord> records;

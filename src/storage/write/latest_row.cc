@@ -11,6 +11,14 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperati
   // A flush may take the deferred writes while a page loads, which changes the pages to load.
   while (true) {
     RETURN_IF_ERROR(load_slots(state, lock, *block, mode));
+    if (block->has_saved_write(row) &&
+        !operation.saved_row->is_row_of(*block->saved_writes, block->get_index(), row)) {
+      if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
+      RETURN_IF_ERROR(run_unlocked(lock, [&, saved = block->get_saved_writes()] {
+        return operation.saved_row->read_row(state.context, saved, operation.location.row);
+      }));
+      continue;
+    }
     absl::InlinedVector<const ColumnInfo*, 8> needed(columns.begin(), columns.end());
     for (const ColumnInfo* column : other_columns) {
       if (!std::ranges::contains(needed, column)) needed.push_back(column);
@@ -21,7 +29,7 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperati
     const auto removed = std::ranges::remove_if(needed, [&](const ColumnInfo* column) {
       return is_absent(column) &&
              ((cells != nullptr && cells->find_value(*block, *column) != nullptr) ||
-              block->find_deferred_value(*column, row));
+              find_deferred_value(operation, *column));
     });
     needed.erase(removed.begin(), removed.end());
     const bool must_load = std::ranges::any_of(needed, is_absent);

@@ -12,10 +12,25 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperati
                             LoadMode mode, ColumnSpan other_columns = {})
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
+/// Returns the value that a deferred write gives the cell, if one does. Requires load_row_pages.
+[[gnu::always_inline]] inline std::optional<ValueView> find_deferred_value(
+    const RowOperation& operation, const ColumnInfo& column) {
+  const auto [block, row] = operation.location;
+  if (!block->slots[column.slot].has_deferred_cells) [[likely]] {
+    return std::nullopt;
+  }
+  if (const auto value = block->find_unsaved_value(column, row)) return value;
+  if (block->saved_writes == nullptr ||
+      !operation.saved_row->is_row_of(*block->saved_writes, block->get_index(), row)) {
+    return std::nullopt;
+  }
+  return operation.saved_row->find_value(column.id);
+}
+
 [[gnu::always_inline]] inline ValueView read_latest_cell(const RowOperation& operation,
                                                          const ColumnInfo& column) {
   const auto [block, row] = operation.location;
-  if (const auto value = block->find_deferred_value(column, row)) [[unlikely]] {
+  if (const auto value = find_deferred_value(operation, column)) [[unlikely]] {
     return *value;
   }
   if (const Page& page = block->slots[column.slot].page) [[likely]] {
@@ -26,11 +41,11 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperati
 
 [[gnu::always_inline]] inline bool is_row_live(const ColumnLayout& layout,
                                                const RowOperation& operation) {
-  const auto [block, row] = operation.location;
+  const Block* block = operation.location.block;
   const ColumnInfo& column = layout.get_deleted_column();
   if (block->summary.deleted_row_count != 0) return is_null(read_latest_cell(operation, column));
-  return block->deferred == nullptr ||
-         is_null(block->find_deferred_value(column, row).value_or(ValueView()));
+  return !block->has_deferred_writes() ||
+         is_null(find_deferred_value(operation, column).value_or(ValueView()));
 }
 
 /// Returns whether the row is live and a column of its program is too long for the event loop.

@@ -59,6 +59,7 @@ bool OperationBatch::read_batch(const ColumnLayout& layout) {
       const bool checks_row_size = plan->size_bound.may_exceed_limit(reader_);
       rows_.push_back({.plan = checks_row_size ? &get_plan(layout, true) : plan,
                        .key = HashedKey(reader_.get_key()),
+                       .saved_row = &saved_row_,
                        .negative_zero_mask = reader_.get_negative_zero_mask(),
                        .may_grow_row = reader_.get_row_size() > kMaxUncountedCellBytes ||
                                        (plan->program != nullptr &&

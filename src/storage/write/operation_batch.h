@@ -55,6 +55,7 @@ class OperationBatch {
   std::vector<size_t> segment_offsets_;
   /// By row.
   std::array<StoredCells, kMaxRowCount> stored_cells_;
+  SavedRow saved_row_;
   RowDecision decision_;
   UndoRecordBuilder undo_builder_;
 };

@@ -21,6 +21,8 @@ struct RowOperation {
   RowLocation location;
   /// Null, or some cells of that row.
   const StoredCells* stored_cells = nullptr;
+  /// Has that row from load_row_pages on, if its block has saved writes to it.
+  SavedRow* saved_row = nullptr;
   /// See OperationReader.
   uint32_t negative_zero_mask = 0;
   /// One of its values, or a result of its program, may count toward the size of the row.

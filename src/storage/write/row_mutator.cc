@@ -9,8 +9,10 @@ namespace {
 /// Pages start small and double, because many tablets stay small.
 constexpr size_t kInitialPageCapacity = 8;
 /// A block defers at most one write for this many rows of a full block, which bounds what a scan
-/// must apply. A block that gets more between two flushes is worth its pages.
+/// must apply. A block that gets more between two folds is worth its pages.
 constexpr size_t kRowsPerDeferredWrite = 8;
+/// A flush, a scan or a write applies all of them at once, to a private copy of the pages.
+constexpr size_t kMaxDeferredBytes = 2 << 20;
 /// Replaces an intermediate version of a string in an undo record.
 constexpr ValueView kPlaceholderValue = std::string_view("-");
 
@@ -18,13 +20,28 @@ constexpr ValueView kPlaceholderValue = std::string_view("-");
 
 [[gnu::always_inline]] inline bool RowMutator::should_defer(const Block& block,
                                                             const WritePlan& plan) const {
-  if (block.deferred != nullptr) [[unlikely]] {
-    return block.deferred->get_layout().get() == &layout_ && !block.deferred->is_full() &&
-           block.deferred->get_record_count() * kRowsPerDeferredWrite <
-               state_.context.options.rows_per_block;
+  if (block.has_deferred_writes()) [[unlikely]] {
+    return can_defer_more(block);
   }
   return block.undo.get_last_timestamp() <= state_.flush_time &&
          should_start_deferring(block, plan);
+}
+
+bool RowMutator::can_defer_more(const Block& block) const {
+  size_t record_count = 0;
+  size_t size_bytes = 0;
+  if (const DeferredWrites* unsaved = block.deferred.get()) {
+    if (unsaved->get_layout().get() != &layout_ || unsaved->is_full()) return false;
+    record_count = unsaved->get_record_count();
+    size_bytes = unsaved->get_size_bytes();
+  }
+  if (const SavedWrites* saved = block.saved_writes.get()) {
+    record_count += saved->get_record_count(block.get_index());
+    size_bytes += saved->get_size_bytes(block.get_index());
+  }
+  if (size_bytes >= kMaxDeferredBytes || layout_.has_long_default()) return false;
+  return record_count * kRowsPerDeferredWrite < state_.context.options.rows_per_block ||
+         state_.context.should_inject_deferral("storage.postpone_fold");
 }
 
 bool RowMutator::should_start_deferring(const Block& block, const WritePlan& plan) const {
@@ -32,9 +49,11 @@ bool RowMutator::should_start_deferring(const Block& block, const WritePlan& pla
   // The undo of all deferred writes is built at once, and would repeat a long default in each.
   if (&block == find_append_block() || layout_.has_long_default()) return false;
   const auto is_absent = [&](const ColumnInfo* column) { return !block.has_page(column->slot); };
-  return context.has_excess_dirty_pages() ||
-         (!context.has_spare_cache() && std::ranges::any_of(plan.live_row_columns, is_absent)) ||
-         context.environment.should_inject_fault("storage.defer_write");
+  // One dirty page makes the next flush fold its whole rowset.
+  return block.get_group().has_runs || context.has_excess_dirty_pages() ||
+         ((!context.has_spare_cache() || context.exceeds_cache()) &&
+          std::ranges::any_of(plan.live_row_columns, is_absent)) ||
+         context.should_inject_deferral("storage.defer_write");
 }
 
 Result<void> RowMutator::load_operation_pages(const RowOperation& operation, LoadMode mode) {
@@ -44,14 +63,14 @@ Result<void> RowMutator::load_operation_pages(const RowOperation& operation, Loa
   is_deferred_ = block != nullptr && should_defer(*block, plan);
   if (is_deferred_) return load_row_pages(state_, lock_, operation, mode);
   if (block != nullptr) {
-    if (block->deferred != nullptr) RETURN_IF_ERROR(apply_deferred_writes(*block, mode));
+    if (block->has_deferred_writes()) RETURN_IF_ERROR(apply_deferred_writes(*block, mode));
     RETURN_IF_ERROR(load_pages(state_, lock_, *block, plan.live_row_columns, mode));
     if (!block->is_deleted(operation.location.row)) return {};
   }
   if (!plan.may_insert() && (block != nullptr || !plan.is_versioned_deletion())) return {};
   if (block == nullptr) block = find_append_block();
   if (block == nullptr) return {};
-  if (block->deferred != nullptr) {
+  if (block->has_deferred_writes()) {
     RETURN_IF_ERROR(apply_deferred_writes(*block, mode));
     // Longer strings may have filled the block.
     return load_operation_pages(operation, mode);
@@ -62,31 +81,54 @@ Result<void> RowMutator::load_operation_pages(const RowOperation& operation, Loa
 
 Result<void> RowMutator::apply_deferred_writes(Block& block, LoadMode mode) {
   if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
+  const MetadataPin slot_pin(block.slot_pin_count);
   RETURN_IF_ERROR(load_slots(state_, lock_, block, mode));
-  if (block.deferred == nullptr) return {};
-  // Its layout, because an open snapshot or a running flush may still read a dropped column.
-  const std::shared_ptr<const ColumnLayout> layout = block.deferred->get_layout();
-  std::vector<const ColumnInfo*> columns;
-  for (const ColumnInfo& column : layout->get_columns()) {
-    if (block.slots[column.slot].has_deferred_cells && !state_.is_column_released(column)) {
-      columns.push_back(&column);
+  SavedBlockWrites saved;
+  UndoChunk saved_chunk;
+  // A flush may save or fold the writes while the lock is released.
+  do {
+    saved = block.get_saved_writes();
+    if (saved) {
+      ASSIGN_OR_RETURN(saved_chunk, run_unlocked(lock_, [&] {
+                         return SavedWriteReader(state_.context).read_records(saved);
+                       }));
     }
+    RETURN_IF_ERROR(load_deferred_pages(block));
+  } while (block.saved_writes != saved.writes);
+  if (std::exchange(block.saved_writes, nullptr) != nullptr)
+    apply_records(block, saved.writes->get_layout(), {&saved_chunk, 1});
+  if (const std::unique_ptr<DeferredWrites> unsaved = std::move(block.deferred))
+    apply_records(block, *unsaved->get_layout(), unsaved->collect_chunks());
+  for (Slot& slot : block.slots) slot.has_deferred_cells = false;
+  return {};
+}
+
+Result<void> RowMutator::load_deferred_pages(Block& block) {
+  // These two keep the layouts alive.
+  const std::shared_ptr<const SavedWrites> saved = block.saved_writes;
+  const auto unsaved_layout = block.deferred != nullptr ? block.deferred->get_layout() : nullptr;
+  std::vector<const ColumnInfo*> columns;
+  for (size_t slot = 0; slot < block.slots.size(); ++slot) {
+    if (!block.slots[slot].has_deferred_cells) continue;
+    const ColumnInfo* column = unsaved_layout ? unsaved_layout->find_column_in_slot(slot) : nullptr;
+    if (column == nullptr && saved) column = saved->get_layout().find_column_in_slot(slot);
+    if (column != nullptr && !state_.is_column_released(*column)) columns.push_back(column);
   }
-  RETURN_IF_ERROR(load_pages(state_, lock_, block, columns));
-  if (block.deferred == nullptr) return {};
-  const std::vector<UndoChunk> chunks = std::exchange(block.deferred, nullptr)->collect_chunks();
+  return load_pages(state_, lock_, block, columns);
+}
+
+void RowMutator::apply_records(Block& block, const ColumnLayout& layout,
+                               std::span<const UndoChunk> chunks) {
   for (const UndoRecord& record : split_chunks(chunks, {}, kMaxTimestamp)) {
     const RowLocation location{&block, record.row};
     visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
-      const ColumnInfo& column = *layout->find_column(id);
+      const ColumnInfo& column = *layout.find_column(id);
       lock_.assert_held(state_.mutex);
       if (state_.is_column_released(column)) return block.release_page(block.slots[column.slot]);
       overwrite_cell(location, column, value, record.timestamp);
     });
     finish_undo_record(location, record.timestamp);
   }
-  for (Slot& slot : block.slots) slot.has_deferred_cells = false;
-  return {};
 }
 
 Result<RowOutcome> RowMutator::apply_operation(RowOperation& operation) {

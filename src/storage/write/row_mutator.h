@@ -35,11 +35,19 @@ class RowMutator {
  private:
   bool should_defer(const Block& block, const WritePlan& plan) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  /// For a block with deferred writes.
+  bool can_defer_more(const Block& block) const ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   /// For a block without a change since the last flush began.
   bool should_start_deferring(const Block& block, const WritePlan& plan) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   /// Moves the deferred writes of `block` into its pages and its undo log.
   Result<void> apply_deferred_writes(Block& block, LoadMode mode)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  /// Loads the pages that the block's deferred writes change.
+  Result<void> load_deferred_pages(Block& block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
+  /// `layout` is that of the records, because an open snapshot or a running flush may still read a
+  /// dropped column.
+  void apply_records(Block& block, const ColumnLayout& layout, std::span<const UndoChunk> chunks)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
 
   RowOutcome apply_to_live_row(const RowOperation& operation)

@@ -17,7 +17,7 @@ Result<void> StoredCells::read_cells(StoreState& state, StoreLock& lock, RowLoca
   if (!block.has_slots() || block.stored_pages == nullptr) return {};
   absl::InlinedVector<const ColumnInfo*, 8> absent_columns;
   const auto add_column = [&](const ColumnInfo* column) {
-    if (block.has_page(column->slot) || block.find_deferred_value(*column, location.row) ||
+    if (block.has_page(column->slot) || block.find_unsaved_value(*column, location.row) ||
         (column->physical_type == PhysicalType::kBytes &&
          block.summary.string_bytes > kMaxStringBytes)) {
       return;

@@ -14,7 +14,7 @@ namespace nyala::storage {
 class StoredCells {
  public:
   /// Replaces the cells by the deletion flag and the input columns of `plan`, as far as neither a
-  /// page nor a deferred write has them. If a page's bounds decide the operation with `values`, it
+  /// page nor an unsaved write has them. If a page's bounds decide the operation with `values`, it
   /// takes an equivalent cell instead of reading the page. May release `lock` meanwhile. Errors:
   /// kCorruption, kIoError.
   Result<void> read_cells(StoreState& state, StoreLock& lock, RowLocation location,
