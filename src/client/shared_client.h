@@ -7,6 +7,7 @@
 // Thread ownership: the environment's event loop.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "client/client.h"
@@ -15,9 +16,14 @@ namespace nyala {
 
 class SharedClient {
  public:
+  /// Gets true once a client's read waits here, for a permit or for the servers, and false once it
+  /// no longer does.
+  using WaitObserver = std::function<void(bool is_waiting)>;
+
   /// Forwarded calls use master_addresses, find_master_addresses and cluster_pin of `options`.
   /// Forwarded scans use all but the fields for writes, for a gateway and for a shared client.
-  SharedClient(Environment& environment, const ClientOptions& options);
+  SharedClient(Environment& environment, const ClientOptions& options,
+               WaitObserver observe_wait = nullptr);
   ~SharedClient();
 
   /// Whoever can connect to `address` acts with the environment's credentials.

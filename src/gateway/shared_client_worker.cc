@@ -16,6 +16,7 @@
 #include "gateway/data_directory.h"
 #include "gateway/postgres/background_worker.h"
 #include "gateway/shared_state.h"
+#include "gateway/statement_admission.h"
 #include "io/unix_address.h"
 
 extern "C" {
@@ -60,7 +61,7 @@ class SharedClientThread {
       : environment_(get_or_throw(
             create_real_environment({.executor_thread_count = get_available_cpu_count(),
                                      .credentials_directory = options.credentials_directory}))),
-        client_(*environment_, options.client) {
+        client_(*environment_, options.client, set_slot_lent) {
     get_or_throw(client_.start_listening(address));
   }
   ~SharedClientThread() {

@@ -112,8 +112,8 @@ int64_t measure_releases_per_window(Clock::time_point now) {
   if (now - start_time >= kRateWindow &&
       state.window_start_time.compare_exchange_strong(start_time, now)) {
     const uint64_t release_count = state.release_count;
-    const auto new_count =
-        static_cast<double>(release_count - state.window_start_count.exchange(release_count));
+    const auto new_count = static_cast<double>(
+        static_cast<int64_t>(release_count - state.window_start_count.exchange(release_count)));
     state.releases_per_window = static_cast<int64_t>(new_count * kRateWindow / (now - start_time));
   }
   return state.releases_per_window;
@@ -182,6 +182,11 @@ void release_statement_slot() {
       get_state().start_times[MyProcNumber].exchange({}) != Clock::time_point()) {
     release_ticket();
   }
+}
+
+void set_slot_lent(bool is_lent) {
+  if (is_lent) return release_ticket();
+  --get_state().release_count;
 }
 
 }  // namespace nyala

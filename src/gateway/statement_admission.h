@@ -1,6 +1,6 @@
 // Limits the number of sessions that run statements at the same time. Thousands of them would take
 // the CPUs from the shared client, and their timers would then cost more than their statements.
-// docs/internals/gateway.md has the rules. All functions require PostgreSQL mode.
+// docs/internals/gateway.md has the rules. All functions but the last require PostgreSQL mode.
 #pragma once
 
 #include <array>
@@ -21,7 +21,8 @@ struct AdmissionState {
   /// For pg_stat_activity.
   std::atomic<uint32_t> wait_event;
   std::atomic<uint64_t> next_ticket;
-  /// Counts each ticket once: at its release, its expiry or the cancellation of its wait.
+  /// Counts each ticket once: at its release, its expiry or the cancellation of its wait. Also
+  /// counts the slots that are lent.
   std::atomic<uint64_t> release_count;
   std::atomic<TimePoint> next_expiry_check_time;
   std::atomic<TimePoint> last_rejection_time;
@@ -44,5 +45,8 @@ void acquire_statement_slot(const Node* query);
 bool may_reject_reads(const EState* statement);
 /// Raises no error.
 void release_statement_slot();
+/// A statement whose read waits in the shared client uses no CPU, so another one may run meanwhile.
+/// Any thread may call it, first with true and later with false.
+void set_slot_lent(bool is_lent);
 
 }  // namespace nyala

@@ -95,6 +95,7 @@ void PermitService::handle_call(const std::shared_ptr<MultiplexedCall>& call, ui
     return;
   }
   Entry& entry = entries_.try_emplace(permit_id, scheduler_).first->second;
+  entry.hold_call = call;
   entry.permit =
       admission_.request_permit(request->kind, request->may_reject, [&entry](Result<void> result) {
         entry.result = std::move(result);

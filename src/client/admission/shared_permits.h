@@ -27,6 +27,7 @@ class PermitService {
   struct Entry {
     explicit Entry(Scheduler& scheduler) : expiry_timer(scheduler) {}
 
+    std::shared_ptr<MultiplexedCall> hold_call;
     std::unique_ptr<ReadPermit> permit;
     /// Set once the wait has ended.
     std::optional<Result<void>> result;

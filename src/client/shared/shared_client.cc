@@ -44,9 +44,10 @@ struct ServerQueue {
 
 class SharedClient::Impl {
  public:
-  Impl(Environment& environment, const ClientOptions& options)
+  Impl(Environment& environment, const ClientOptions& options, WaitObserver observe_wait)
       : environment_(environment),
         options_(options),
+        observe_wait_(std::move(observe_wait)),
         cluster_pin_(options.cluster_pin ? options.cluster_pin : std::make_shared<ClusterPin>()),
         scheduler_(environment.get_loop()),
         clock_(environment.get_loop()),
@@ -72,6 +73,13 @@ class SharedClient::Impl {
     coordinators_.emplace_back(environment_, std::move(options));
   }
 
+  /// The wait lasts as long as the result.
+  CallHandle start_wait(const CallHandle& call) const {
+    if (!observe_wait_) return call;
+    observe_wait_(true);
+    return {call.get(), [this, call](MultiplexedCall*) { observe_wait_(false); }};
+  }
+
   void run_scan(const CallHandle& call) {
     if (coordinators_.back().has_many_unused_tables()) add_coordinator();
     while (coordinators_.size() > 1 && coordinators_.front().is_idle()) coordinators_.pop_front();
@@ -90,8 +98,10 @@ class SharedClient::Impl {
                         fmt::format("the shared client belongs to cluster {:016x}, not to {:016x}",
                                     cluster_pin_->load(), call->cluster_id)});
     } else if (call->method == kForwardedScanMethod) {
-      run_scan(call);
-    } else if (call->method == kHoldPermitMethod || call->method == kAwaitPermitMethod) {
+      run_scan(start_wait(call));
+    } else if (call->method == kHoldPermitMethod) {
+      permits_.handle_call(start_wait(call), *cluster_pin_);
+    } else if (call->method == kAwaitPermitMethod) {
       permits_.handle_call(call, *cluster_pin_);
     } else if (call->method == kSharedFetchMethod) {
       fetch_timestamp(call);
@@ -220,6 +230,7 @@ class SharedClient::Impl {
 
   Environment& environment_;
   const ClientOptions options_;
+  const WaitObserver observe_wait_;
   const std::shared_ptr<ClusterPin> cluster_pin_;
   Scheduler scheduler_;
   ClusterClock clock_;
@@ -238,8 +249,9 @@ class SharedClient::Impl {
   RpcMultiplexer multiplexer_;
 };
 
-SharedClient::SharedClient(Environment& environment, const ClientOptions& options)
-    : impl_(std::make_unique<Impl>(environment, options)) {}
+SharedClient::SharedClient(Environment& environment, const ClientOptions& options,
+                           WaitObserver observe_wait)
+    : impl_(std::make_unique<Impl>(environment, options, std::move(observe_wait))) {}
 
 SharedClient::~SharedClient() = default;
 

@@ -1,8 +1,9 @@
 """A gateway runs at most nyala.max_active_statements new statements at a time."""
 
 import threading
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack, suppress
 
 import psycopg
 import pytest
@@ -92,6 +93,30 @@ def test_a_read_is_rejected_where_other_statements_wait(limited_cluster):
             future.result()
         assert session.execute("SELECT count(*) FROM events").fetchone() == (1,)
     check_statements_take_turns(limited_cluster)
+
+
+@pytest.mark.parametrize("query", ["SELECT count(*) FROM events", "SELECT id FROM events"])
+def test_reads_that_wait_for_a_stalled_server_need_no_slot(limited_cluster, query):
+    def run_stalled_queries():
+        """Returns False after a rejection, which a slow start of a query can also cause."""
+        limited_cluster.pause_nodes("tserver-0")
+        try:
+            futures = [pool.submit(session.execute, query) for session in sessions]
+            time.sleep(2 * SLOT_SECONDS)
+        finally:
+            limited_cluster.resume_nodes("tserver-0")
+        wait(futures)
+        with suppress(psycopg.errors.InsufficientResources):
+            assert [future.result().fetchall() for future in futures] == [[(1,)]] * len(sessions)
+            return True
+        return False
+
+    with ExitStack() as stack:
+        sessions = [stack.enter_context(limited_cluster.open_connection()) for _ in range(4)]
+        sessions[0].execute("CREATE TABLE events (id int PRIMARY KEY)")
+        sessions[0].execute("INSERT INTO events VALUES (1)")
+        pool = stack.enter_context(ThreadPoolExecutor(len(sessions)))
+        wait_until(run_stalled_queries)
 
 
 @pytest.mark.parametrize(
