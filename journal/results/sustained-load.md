@@ -151,4 +151,4 @@ a third of the tablets, so the pause itself stalled queries for 0.9 s, until the
 | Time until query p50 was within twice the normal | **130, 110 s**, against a bound of 30 s |
 
 The servers have CPU for two fifths of the queries, and the open-loop schedule queues the rest. The recovery time is that of running
-this backlog, at about four times the normal rate. [tablet-server.md](../../docs/internals/tablet-server.md#overload) describes how queries are admitted.
+this backlog, at about four times the normal rate. [overload.md](../../docs/internals/overload.md) describes how queries are admitted.
