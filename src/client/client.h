@@ -51,6 +51,8 @@ struct ViewCacheOptions {
   uint64_t min_row_count = 64 << 10;
   /// The rows that a view aims to read ahead of a moving bound.
   uint64_t margin_row_count = 32 << 10;
+  /// Views catch up with a burst of more written rows, instead of receiving them.
+  uint64_t max_step_row_count = 128 << 10;
 };
 
 struct ClientOptions {

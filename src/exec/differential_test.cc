@@ -213,6 +213,7 @@ void update_rows(ViewTester& tester, Random& random) {
   for (auto& [index, row] : draw_updates(tester.get_table(), random)) rows[index] = std::move(row);
   if (random.draw_bool(0.3)) rows.push_back(Row(draw_element(rows, random)));
   if (random.draw_bool(0.3) && rows.size() > 1) rows.pop_back();
+  tester.omits_steps = random.draw_bool(0.3);
   tester.replace_rows(std::move(rows));
 }
 
@@ -233,6 +234,28 @@ void check_view_updates(const ScanPlan& plan, const Table& table, Random& random
     tester.defers_loads = random.draw_bool(0.3);
     check_view_scan(plan, tester);
   }
+}
+
+/// Advances the bounds to positions near those of `plan`, and offers the loads of other views.
+void disturb_margins(const ScanPlan& plan, ViewTester& tester, Random& random) {
+  if (!tester.has_aggregate_view() || !exec::is_viewable_plan(plan)) return;
+  const auto view_plan = exec::ViewPlan::create_plan(plan, /*allows_slicing=*/true);
+  if (view_plan == nullptr || view_plan->get_key() != tester.get_key()) return;
+  const auto draw_near = [&](int64_t value) {
+    const auto offset =
+        static_cast<int64_t>(random.draw_below(uint64_t{1} << random.draw_below(20)));
+    return static_cast<int64_t>(std::clamp<Int128>(
+        Int128{value} + (random.draw_bool(0.5) ? offset : -offset), INT64_MIN, INT64_MAX));
+  };
+  std::vector<int64_t> positions;
+  for (const exec::MovingBound& bound : view_plan->get_bounds()) {
+    positions.push_back(draw_near(bound.position));
+    const auto [min, max] = std::minmax({draw_near(bound.position), draw_near(bound.position)});
+    if (random.draw_bool(0.5)) {
+      tester.offer_margin({*bound.column, {min, max}, min, random.draw_bool(0.5), 1000});
+    }
+  }
+  for (int count = 0; count < 2; ++count) tester.advance_bounds(positions);
 }
 
 /// Adds one or two bounds to the plan's filter, and moves them between scans while rows change.
@@ -261,6 +284,7 @@ void check_moving_bounds(ScanPlan plan, Table table, Random& random) {
       bound.arguments[1].values[0] = row[bound.arguments[0].column.value - 1];
     }
     if (round > 1) update_rows(tester, random);
+    if (random.draw_bool(0.3)) disturb_margins(plan, tester, random);
     tester.defers_loads = random.draw_bool(0.3);
     SCOPED_TRACE(fmt::format("bound_round={} {}", round, format_plan(plan)));
     check_view_scan(plan, tester);

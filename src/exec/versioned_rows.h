@@ -28,6 +28,9 @@ struct RowChanges {
   /// next ones takes.
   size_t size_bytes = 0;
   size_t max_bytes = SIZE_MAX;
+  /// The rows that were compared so far, whether or not they differ, and their limit.
+  uint64_t written_row_count = 0;
+  uint64_t max_row_count = UINT64_MAX;
 };
 
 /// The rows of one tablet replica at any timestamp up to which its writes have been applied.
@@ -40,7 +43,7 @@ class VersionedRows {
   /// Unique in the process.
   virtual uint64_t get_instance_id() const = 0;
   /// Appends the rows that turn the snapshot at `origin` into that at `target`, which may be the
-  /// earlier one. Fails with kLimitExceeded above max_cost or max_bytes. An error leaves `changes`
+  /// earlier one. Fails with kLimitExceeded above a limit of `changes`. An error leaves `changes`
   /// unspecified.
   virtual Result<void> read_changes(uint32_t schema_version, Timestamp origin, Timestamp target,
                                     RowChanges& changes) = 0;

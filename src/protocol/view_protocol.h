@@ -18,11 +18,14 @@ struct BuildViewRequest {
   ScanRequest scan;
   /// A larger state gives kLimitExceeded.
   uint64_t max_state_bytes = 0;
+  /// If set, the build is differential, and `scan` has the later snapshot. It gives kLimitExceeded
+  /// if a plain build would read much less.
+  Timestamp earlier_timestamp;
 };
 
 /// Reads the rows that differ between two snapshots. The result is a varint with the sum of the
-/// tablets' recovery epochs, a varint with RowChanges::cost, and exec::write_changed_rows. Changes
-/// that are too many give kLimitExceeded.
+/// tablets' recovery epochs, a varint with RowChanges::cost, and exec::write_changed_rows. That is
+/// absent if the changes are too many, or cannot be read.
 struct ReadChangesRequest {
   /// With SnapshotMode::kAtTimestamp and the later snapshot. Its plan has no keys, and is
   /// otherwise ignored.
@@ -32,6 +35,8 @@ struct ReadChangesRequest {
   bool is_reversed = false;
   /// Distinct.
   std::vector<ColumnId> columns;
+  /// See RowChanges::written_row_count. The server has a limit of its own.
+  uint64_t max_row_count = UINT64_MAX;
 };
 
 }  // namespace nyala

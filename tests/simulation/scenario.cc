@@ -35,9 +35,11 @@ void draw_servers(Random& random, Scenario& scenario) {
   scenario.tablet_server.storage.max_rowset_row_count =
       draw_element<size_t>(random, {1, 1, 4, 64}) * scenario.tablet_server.storage.rows_per_block;
   scenario.tablet_server.scan_cache = {.min_block_age = 0s, .entry_row_count = 1};
-  scenario.client.views = {.first_build_scan = draw_element<uint32_t>(random, {1, 1, 4}),
-                           .min_row_count = 0,
-                           .margin_row_count = 16};
+  scenario.client.views = {
+      .first_build_scan = draw_element<uint32_t>(random, {1, 1, 4}),
+      .min_row_count = 0,
+      .margin_row_count = 16,
+      .max_step_row_count = draw_element<uint64_t>(random, {1, 16, 128 << 10})};
   scenario.tablet_server.clustered_copies = {.min_block_count = 0,
                                              .min_miss_count = 0,
                                              .min_distinct_count = 0,

@@ -10,15 +10,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// A feed gives up after a longer outage or pause. It so cannot bridge a recovery by an operator.
-constexpr Duration kMaxGap = 10s;
+/// The scans of a round that takes longer read the tablets. A feed ends after a longer outage.
+constexpr Duration kRoundTimeout = 10s;
+constexpr Duration kMaxOutage = 5min;
+/// A step may have ViewCacheOptions::max_step_row_count, and as much again for each of these in its
+/// interval. A server may have twice its share of that, and at least that of kMaxShareCount
+/// servers.
+constexpr Duration kStepLimitInterval = 128ms;
+constexpr uint64_t kMaxShareCount = 32;
 /// These two limit the running rounds. The second applies only to those at given snapshots.
 constexpr size_t kMaxFetchedRoundCount = 16;
 constexpr size_t kMaxRoundCount = 64;
 /// While scans wait for a round, the next starts after this time plus that per responding server.
 /// It bounds the share of a thread that a feed takes to about a third.
 constexpr Duration kMinRoundInterval = 1ms;
-constexpr Duration kRoundIntervalPerServer = 60us;
+constexpr Duration kRoundIntervalPerServer = 140us;
 /// Without scans, rounds follow the write rate, so that a step has about this RowChanges::cost.
 constexpr double kIdleStepCost = 4096;
 constexpr Duration kMinIdleInterval = 10ms;
@@ -29,13 +35,23 @@ ViewCounter classify_feed_end(const Error& cause) {
     case ErrorCode::kSchemaMismatch:
     case ErrorCode::kNotFound:
       return ViewCounter::kTableFeedEnds;
-    case ErrorCode::kLimitExceeded:
-      return ViewCounter::kLimitFeedEnds;
     case ErrorCode::kSnapshotTooOld:
       return ViewCounter::kHistoryFeedEnds;
     default:
       return ViewCounter::kOutageFeedEnds;
   }
+}
+
+Result<void> add_step_part(FeedStep& step, const SharedBytes& result) {
+  ByteReader reader(result.get_view());
+  step.recovery_epoch_sum += reader.read_varint();
+  step.cost += reader.read_varint();
+  if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "the changes are truncated");
+  step.is_gap |= reader.is_at_end();
+  step.size_bytes += result.get_size();
+  // A slice would keep a whole receive buffer in memory for as long as a view needs the step.
+  step.parts.emplace_back(std::string(reader.get_remaining()));
+  return {};
 }
 
 }  // namespace
@@ -60,7 +76,7 @@ bool ChangeFeed::adopt_routes(const RoutesHandle& routes, std::span<RemoteTablet
 }
 
 Duration ChangeFeed::get_retry_timeout() const {
-  return std::min(kMaxGap, context_.options.default_timeout);
+  return std::min(kRoundTimeout, context_.options.default_timeout);
 }
 
 ReadSettings ChangeFeed::make_read_settings(const ScanPlan& plan, const IssuedTimestamp& snapshot,
@@ -70,6 +86,27 @@ ReadSettings ChangeFeed::make_read_settings(const ScanPlan& plan, const IssuedTi
           .retry_timeout = get_retry_timeout(),
           .issued = snapshot,
           .metadata = metadata};
+}
+
+std::unique_ptr<PartialResultRead> ChangeFeed::make_step_read(
+    const IssuedTimestamp& origin, FeedStep& step, std::optional<uint64_t> max_row_count) const {
+  const bool is_reversed = step.snapshot.timestamp < origin.timestamp;
+  ReadChangesRequest request{
+      .earlier_timestamp = std::min(origin.timestamp, step.snapshot.timestamp),
+      .is_reversed = is_reversed};
+  for (const Expression& column : step.columns) request.columns.push_back(column.column);
+  return std::make_unique<PartialResultRead>(
+      context_, tablets_.tablets,
+      make_read_settings({}, is_reversed ? origin : step.snapshot, &step.metadata),
+      std::bind_front(add_step_part, std::ref(step)), kReadChangesMethod,
+      [request, max_row_count, tablet_count = tablets_.tablets.size()](ScanRequest scan) mutable {
+        if (max_row_count) {
+          request.max_row_count = 2 * std::max(*max_row_count / kMaxShareCount,
+                                               *max_row_count * scan.tablets.size() / tablet_count);
+        }
+        request.scan = std::move(scan);
+        return encode_message(request);
+      });
 }
 
 void ChangeFeed::add_subscriber(std::weak_ptr<FeedSubscriber> subscriber) {
@@ -122,7 +159,7 @@ void ChangeFeed::start_fetch() {
   fetch->choice.emplace(context_, TabletSet{tablets_.owners, {tablets_.tablets.front()}},
                         get_retry_timeout(), SnapshotChecks::kNone,
                         [this, fetch, start_time = last_fetch_time_](const Result<void>& result) {
-                          if (!result) return fail_feed(Error(result.error()));
+                          if (!result) return handle_failure(Error(result.error()));
                           const IssuedTimestamp snapshot = fetch->choice->get_issued_timestamp();
                           std::vector<Waiter> waiters = std::move(fetch->waiters);
                           fetches_.erase(fetch);
@@ -135,15 +172,11 @@ void ChangeFeed::start_fetch() {
 void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
                              std::optional<Duration> fetch_time) {
   const IssuedTimestamp origin = snapshot_.timestamp ? snapshot_ : snapshot;
-  const bool is_reversed = snapshot.timestamp < origin.timestamp;
-  const IssuedTimestamp& later = is_reversed ? origin : snapshot;
-  const Timestamp earlier_timestamp = std::min(origin.timestamp, snapshot.timestamp);
   const Duration interval =
-      get_physical_time(later.timestamp) - get_physical_time(earlier_timestamp);
-  if (interval > kMaxGap || origin.tablet_id != snapshot.tablet_id ||
-      origin.fence_epoch != snapshot.fence_epoch) {
+      abs(get_physical_time(snapshot.timestamp) - get_physical_time(origin.timestamp));
+  if (origin.tablet_id != snapshot.tablet_id || origin.fence_epoch != snapshot.fence_epoch) {
     return fail_feed({ErrorCode::kSnapshotTooOld,
-                      fmt::format("a pause or a fence separates the snapshots: origin={} target={}",
+                      fmt::format("a fence separates the snapshots: origin={} target={}",
                                   origin.timestamp, snapshot.timestamp)});
   }
   snapshot_ = snapshot;
@@ -152,17 +185,10 @@ void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter
   FeedStep& step = *round.step;
   step.snapshot = snapshot;
   step.columns = prepare_subscribers(snapshot);
-  ReadChangesRequest request{.earlier_timestamp = earlier_timestamp, .is_reversed = is_reversed};
-  for (const Expression& column : step.columns) request.columns.push_back(column.column);
-  round.read = std::make_unique<PartialResultRead>(
-      context_, tablets_.tablets, make_read_settings({}, later, &step.metadata),
-      std::bind_front(add_result, std::ref(round)), kReadChangesMethod,
-      [request](ScanRequest scan) mutable {
-        request.scan = std::move(scan);
-        return encode_message(request);
-      });
+  const uint64_t max_row_count = context_.options.views.max_step_row_count;
+  round.read = make_step_read(origin, step, max_row_count * (1 + interval / kStepLimitInterval));
   round.read->start_calls([this, &round, fetch_time](const Result<void>& result) {
-    if (!result) return fail_feed(Error(result.error()));
+    if (!result) return handle_failure(Error(result.error()));
     round.step->timing = round.read->get_timing();
     round.step->timing.snapshot_choice = fetch_time.value_or(Duration());
     round.is_complete = true;
@@ -189,29 +215,22 @@ std::vector<Expression> ChangeFeed::prepare_subscribers(const IssuedTimestamp& s
   return columns;
 }
 
-Result<void> ChangeFeed::add_result(Round& round, const SharedBytes& result) {
-  ByteReader reader(result.get_view());
-  round.recovery_epoch_sum += reader.read_varint();
-  round.step->cost += reader.read_varint();
-  if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "the changes are truncated");
-  round.step->size_bytes += result.get_size();
-  // A slice would keep a whole receive buffer in memory for as long as a view needs the step.
-  round.step->parts.emplace_back(std::string(reader.get_remaining()));
-  return {};
-}
-
 void ChangeFeed::finish_rounds() {
   while (!rounds_.empty() && rounds_.front().is_complete) {
     Round round = std::move(rounds_.front());
     rounds_.pop_front();
-    if (recovery_epoch_sum_.value_or(round.recovery_epoch_sum) != round.recovery_epoch_sum) {
+    FeedStep& step = *round.step;
+    if (recovery_epoch_sum_.value_or(step.recovery_epoch_sum) != step.recovery_epoch_sum) {
       return fail_feed({ErrorCode::kSnapshotTooOld, "a tablet has been recovered"});
     }
-    recovery_epoch_sum_ = round.recovery_epoch_sum;
-    FeedStep& step = *round.step;
+    recovery_epoch_sum_ = step.recovery_epoch_sum;
+    finished_round_number_ = round.number;
+    finished_snapshot_ = step.snapshot;
+    finish_time_ = context_.scheduler.get_time();
     ViewMetrics& metrics = context_.views.get_metrics();
     metrics.add_count(ViewCounter::kRounds);
     metrics.add_count(ViewCounter::kGivenSnapshotRounds, round.is_fetched ? 0 : 1);
+    metrics.add_count(ViewCounter::kGaps, step.is_gap ? 1 : 0);
     metrics.add_count(ViewCounter::kChangedRows, step.cost);
     metrics.add_count(ViewCounter::kChangeBytes, step.size_bytes);
     min_interval_ = kMinRoundInterval + kRoundIntervalPerServer * std::ssize(step.parts);
@@ -229,6 +248,25 @@ void ChangeFeed::finish_rounds() {
     awaited_round_count_ -= round.waiters.empty() ? 0 : 1;
     for (Waiter& waiter : round.waiters) waiter(step);
   }
+  schedule_fetch();
+}
+
+void ChangeFeed::handle_failure(const Error& cause) {
+  if (cause.code != ErrorCode::kTimedOut || finished_round_number_ == 0 ||
+      context_.scheduler.get_time() - finish_time_ > kMaxOutage) {
+    return fail_feed(cause);
+  }
+  context_.views.get_metrics().add_count(ViewCounter::kFailedRounds);
+  fetches_.clear();
+  rounds_.clear();
+  awaited_round_count_ = 0;
+  snapshot_ = finished_snapshot_;
+  // No step will lead from the first snapshot of these.
+  std::erase_if(subscriptions_, [&](const Subscription& subscription) {
+    if (subscription.round_number <= finished_round_number_) return false;
+    if (const auto subscriber = subscription.subscriber.lock()) subscriber->end_subscription(cause);
+    return true;
+  });
   schedule_fetch();
 }
 

@@ -22,6 +22,9 @@ struct FeedStep {
   /// The sum of RowChanges::cost, and the size of the parts.
   uint64_t cost = 0;
   size_t size_bytes = 0;
+  uint64_t recovery_epoch_sum = 0;
+  /// A server has omitted its rows, so the step has only its snapshot.
+  bool is_gap = false;
   ScanMetadata metadata;
   ScanTiming timing;
   std::vector<Expression> columns;
@@ -51,8 +54,8 @@ class FeedSubscriber {
 /// one, they run often enough to keep each step small. Thread ownership: the event loop.
 class ChangeFeed {
  public:
-  /// Runs once the subscribers have the round's step. It is destroyed without a call if the feed
-  /// fails or is destroyed first.
+  /// Runs once the subscribers have the round's step. It is destroyed without a call if the round
+  /// fails or the feed is destroyed first.
   using Waiter = std::move_only_function<void(const FeedStep&)>;
 
   /// `tablets` has one owner.
@@ -65,6 +68,10 @@ class ChangeFeed {
   /// Returns the settings of a read of `plan` from the tablets.
   ReadSettings make_read_settings(const ScanPlan& plan, const IssuedTimestamp& snapshot,
                                   ScanMetadata* metadata = nullptr) const;
+  /// Returns a read that fills `step`, which has its snapshot and columns, and must outlive the
+  /// read. The step may become a gap if more than about `max_row_count` rows were written.
+  std::unique_ptr<PartialResultRead> make_step_read(const IssuedTimestamp& origin, FeedStep& step,
+                                                    std::optional<uint64_t> max_row_count) const;
   void add_subscriber(std::weak_ptr<FeedSubscriber> subscriber);
   size_t get_subscriber_count() const { return subscriptions_.size(); }
 
@@ -91,7 +98,6 @@ class ChangeFeed {
     Duration interval{};
     /// False if a scan has given it its snapshot.
     bool is_fetched = false;
-    uint64_t recovery_epoch_sum = 0;
     std::unique_ptr<PartialResultRead> read;
     bool is_complete = false;
   };
@@ -107,8 +113,9 @@ class ChangeFeed {
                    std::optional<Duration> fetch_time);
   /// Returns the columns of all subscribers, and starts the new ones.
   std::vector<Expression> prepare_subscribers(const IssuedTimestamp& snapshot);
-  static Result<void> add_result(Round& round, const SharedBytes& result);
   void finish_rounds();
+  /// After a timeout, abandons the running rounds, and continues from the last step.
+  void handle_failure(const Error& cause);
   void fail_feed(const Error& cause);
 
   Context& context_;
@@ -121,6 +128,10 @@ class ChangeFeed {
   uint64_t last_round_number_ = 0;
   /// Of the last round that has started.
   IssuedTimestamp snapshot_;
+  /// Of the last round that has ended.
+  uint64_t finished_round_number_ = 0;
+  IssuedTimestamp finished_snapshot_;
+  MonotonicTime finish_time_;
   /// Of the rounds that have ended. A recovery can discard writes that the steps have had.
   std::optional<uint64_t> recovery_epoch_sum_;
   bool has_failed_ = false;

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "client/context.h"
-#include "client/view/view_driver.h"
+#include "client/view/aggregate_driver.h"
 #include "common/version_gate.h"
 #include "exec/plan/index_filter.h"
 #include "protocol/view_protocol.h"
@@ -23,8 +23,6 @@ constexpr long kMaxScanCountDuringBuild = 2;
 /// A view is not evicted for another within this many lookups of its last use.
 constexpr uint64_t kMinIdleLookupCount = 1024;
 constexpr Duration kMaxIdleTime = 5min;
-/// An older snapshot would make all views of its feed revert and repeat too many changes.
-constexpr Duration kMaxSnapshotAge = 500ms;
 /// An entry's objects and its compiled plans take about this, plus a multiple of its key.
 constexpr size_t kEntryOverheadBytes = 16 << 10;
 constexpr size_t kBytesPerKeyByte = 32;
@@ -66,23 +64,33 @@ struct ViewCache::PlanStatistics {
   uint32_t penalty_scan_count = 0;
   /// The scans that precede the first token.
   uint32_t warm_up_scan_count = 0;
+  /// Of the scans without a view.
+  BoundForecast forecast;
 };
 
 class ViewCache::Entry final : public ViewDriver::Observer {
  public:
-  Entry(ViewCache& cache, std::shared_ptr<ChangeFeed> source,
+  Entry(ViewCache& cache, std::shared_ptr<MarginLoader> margin_loader,
         std::shared_ptr<const exec::ViewPlan> view_plan, PlanStatistics& statistics)
-      : feed(source.get()),
+      : margins(std::move(margin_loader)),
+        feed(margins->get_feed().get()),
         plan(std::move(view_plan)),
-        driver(std::make_shared<ViewDriver>(
-            cache.context_, source, plan,
-            exec::ViewOptions{cache.options_.limit_bytes / 3, cache.options_.margin_row_count},
-            *this)),
+        forecast(statistics.forecast),
         cache_(cache),
         statistics_(statistics),
         key_hash_(statistics.key_hash) {
+    const exec::ViewOptions options{cache.options_.limit_bytes / 3,
+                                    cache.options_.margin_row_count};
+    if (plan->get_scan_plan().is_aggregation) {
+      driver = aggregate_driver_ =
+          std::make_shared<AggregateDriver>(cache.context_, margins, plan, options, *this);
+      margins->add_subscriber(aggregate_driver_);
+    } else {
+      driver =
+          std::make_shared<ViewDriver>(cache.context_, margins->get_feed(), plan, options, *this);
+    }
     record_use(*plan);
-    source->add_subscriber(driver);
+    margins->get_feed()->add_subscriber(driver);
   }
   ~Entry() override { driver->stop_view(); }
 
@@ -97,15 +105,23 @@ class ViewCache::Entry final : public ViewDriver::Observer {
   }
 
   void observe_step(const FeedStep& step) override {
-    if (is_building) return;
-    credit_ -= static_cast<int64_t>(step.cost / feed->get_subscriber_count() +
-                                    step.cost / kApplyCostDivisor);
-    if (credit_ < 0)
+    if (is_new) return;
+    if (is_replaced_) {
+      if (driver->has_reads()) return;
+      return cache_.remove_entry(*this, ViewCounter::kRefreshDrops, "it has been refreshed");
+    }
+    credit_ -= step.is_gap ? get_hit_credit()
+                           : static_cast<int64_t>(step.cost / feed->get_subscriber_count() +
+                                                  step.cost / kApplyCostDivisor);
+    if (credit_ < 0) {
       return cache_.remove_entry(*this, ViewCounter::kCostDrops,
                                  "its changes cost more than its scans");
-    if (cache_.context_.scheduler.get_time() - last_use_time_ > kMaxIdleTime) {
-      cache_.remove_entry(*this, ViewCounter::kIdleDrops, "it is idle");
     }
+    const MonotonicTime now = cache_.context_.scheduler.get_time();
+    if (now - last_use_time_ > kMaxIdleTime) {
+      return cache_.remove_entry(*this, ViewCounter::kIdleDrops, "it is idle");
+    }
+    if (aggregate_driver_ != nullptr) prepare_next_scan(now);
   }
 
   void observe_scan(const exec::ViewPlan& scan_plan, ViewDriver::ScanOutcome outcome) override {
@@ -123,14 +139,15 @@ class ViewCache::Entry final : public ViewDriver::Observer {
     const size_t new_size_bytes =
         kEntryOverheadBytes + kBytesPerKeyByte * plan->get_key().size() + driver->get_size_bytes();
     cache_.metrics_.size_bytes += new_size_bytes - std::exchange(size_bytes, new_size_bytes);
-    if (is_building && driver->is_built()) {
-      is_building = false;
-      --cache_.build_count_;
+    count_build();
+    if (is_new && !is_building) {
+      is_new = false;
       credit_ = get_max_credit();
       if (plan->get_scan_plan().is_aggregation && count_rows() < cache_.options_.min_row_count) {
         return observe_failure({ErrorCode::kLimitExceeded, "its scans read too few rows"});
       }
     }
+    if (aggregate_driver_ != nullptr && aggregate_driver_->needs_refresh()) start_refresh();
     while (cache_.metrics_.size_bytes > cache_.options_.limit_bytes && !cache_.entries_.empty()) {
       cache_.remove_entry(cache_.entries_.front(), ViewCounter::kMemoryDrops,
                           "the views exceed their memory limit");
@@ -151,19 +168,76 @@ class ViewCache::Entry final : public ViewDriver::Observer {
     cache_.remove_entry(*this, counter, cause.message);
   }
 
+  void count_build() {
+    const bool was_building = std::exchange(is_building, driver->is_building());
+    cache_.build_count_ += size_t{is_building} - size_t{was_building};
+  }
+
+  /// During a refresh, only one of the two entries gets new scans.
+  bool takes_scans() const { return predecessor_ == nullptr && !is_replaced_; }
+  void end_refresh() {
+    if (predecessor_ != nullptr) std::exchange(predecessor_, nullptr)->successor_ = nullptr;
+    if (successor_ == nullptr) return;
+    successor_->forecast = forecast;
+    successor_->record_use(*driver->get_plan());
+    successor_->end_refresh();
+  }
+
+  const std::shared_ptr<MarginLoader> margins;
   const ChangeFeed* const feed;
   const std::shared_ptr<const exec::ViewPlan> plan;
-  const std::shared_ptr<ViewDriver> driver;
+  std::shared_ptr<ViewDriver> driver;
+  BoundForecast forecast;
   /// Shared by the scans that read the tablets during the build.
   const std::shared_ptr<void> scan_token = std::make_shared<char>();
   EntryList::iterator list_position;
-  bool is_building = true;
+  /// Its first build has not ended.
+  bool is_new = true;
+  /// As ViewCache::build_count_ has it.
+  bool is_building = false;
   size_t size_bytes = 0;
   /// Half of the least distance that was too far.
   uint64_t max_distance = UINT64_MAX;
   uint64_t last_lookup_number = 0;
 
  private:
+  /// Does in the background what the scan would wait for.
+  void prepare_next_scan(MonotonicTime now) {
+    count_build();
+    if (aggregate_driver_->is_stale() && cache_.build_count_ < kMaxBuildCount) {
+      aggregate_driver_->start_build();
+      return count_build();
+    }
+    if (predecessor_ != nullptr && advance_time_ && aggregate_driver_->is_settled()) {
+      predecessor_->is_replaced_ = true;
+      predecessor_->end_refresh();
+    }
+    if (now - std::max(last_use_time_, advance_time_.value_or(last_use_time_)) <
+        BoundForecast::kInterval) {
+      return;
+    }
+    advance_time_ = now;
+    if (auto positions =
+            (predecessor_ != nullptr ? predecessor_ : this)->forecast.predict_positions(now)) {
+      aggregate_driver_->advance_bounds(*std::move(positions));
+    }
+  }
+
+  /// Builds a successor, while this view still answers.
+  void start_refresh() {
+    if (!takes_scans() || successor_ != nullptr || statistics_.key_hash != key_hash_ ||
+        statistics_.token_count < kTokensPerBuild || cache_.build_count_ >= kMaxBuildCount ||
+        cache_.entries_.size() >= kMaxEntryCount ||
+        cache_.metrics_.size_bytes + size_bytes > cache_.options_.limit_bytes) {
+      return;
+    }
+    statistics_.token_count -= kTokensPerBuild;
+    cache_.metrics_.add_count(ViewCounter::kRefreshes);
+    successor_ = &cache_.add_entry(margins, driver->get_plan(), statistics_);
+    successor_->predecessor_ = this;
+    successor_->max_distance = max_distance;
+  }
+
   void record_use(const exec::ViewPlan& scan_plan) {
     positions_.clear();
     for (const exec::MovingBound& bound : scan_plan.get_bounds()) {
@@ -185,6 +259,13 @@ class ViewCache::Entry final : public ViewDriver::Observer {
   /// Another plan may have taken it.
   PlanStatistics& statistics_;
   const uint64_t key_hash_;
+  /// The same as `driver`, or null.
+  std::shared_ptr<AggregateDriver> aggregate_driver_;
+  /// The other entry of a running refresh.
+  Entry* predecessor_ = nullptr;
+  Entry* successor_ = nullptr;
+  bool is_replaced_ = false;
+  std::optional<MonotonicTime> advance_time_;
   std::vector<int64_t> positions_;
   MonotonicTime last_use_time_;
   int64_t credit_ = 0;
@@ -215,8 +296,7 @@ bool ViewCache::may_use_view(const Scan& scan) const {
   // A server may reject or delay a timestamp that the caller chose, and with it all later rounds.
   const std::optional<Snapshot>& snapshot = scan.snapshot;
   return !snapshot || (snapshot->issued && snapshot->issued->timestamp == snapshot->timestamp &&
-                       add_duration(snapshot->timestamp, kMaxSnapshotAge) >=
-                           context_.clock.get_greatest_clock());
+                       is_recent_snapshot(context_, snapshot->timestamp));
 }
 
 ViewCache::Lookup ViewCache::find_view(const Scan& scan, ViewCallback on_result) {
@@ -238,18 +318,20 @@ ViewCache::Lookup ViewCache::look_up_view(const Scan& scan, ViewCallback on_resu
     plan = exec::ViewPlan::create_plan(scan.plan, /*allows_slicing=*/false);
     statistics = &get_statistics(scan, *plan);
   }
-  std::shared_ptr<ChangeFeed> feed = find_feed(scan);
-  Entry* entry = find_entry(feed.get(), *plan);
+  std::shared_ptr<MarginLoader> margins = find_feed(scan);
+  Entry* entry = margins != nullptr ? find_entry(margins->get_feed().get(), *plan) : nullptr;
+  (entry != nullptr ? entry->forecast : statistics->forecast)
+      .observe_scan(*plan, context_.scheduler.get_time());
   if (entry == nullptr) {
     if (uses_index && scan.plan.is_aggregation && options_.min_row_count != 0 &&
         ++statistics->warm_up_scan_count < kIndexedScanFactor * options_.first_build_scan) {
       return {};
     }
     if (!admit_plan(*statistics, *plan)) return {};
-    entry = &add_entry(scan, std::move(feed), plan, *statistics);
+    entry = &add_entry(margins != nullptr ? std::move(margins) : add_feed(scan), plan, *statistics);
+    entry->observe_progress();
   }
-  if (!entry->driver->is_built() &&
-      (uses_index || entry->scan_token.use_count() <= kMaxScanCountDuringBuild)) {
+  if (entry->is_new && entry->scan_token.use_count() <= kMaxScanCountDuringBuild) {
     return {.token = entry->scan_token};
   }
   const auto callback = std::make_shared<ViewCallback>(std::move(on_result));
@@ -271,10 +353,11 @@ ViewCache::PlanStatistics& ViewCache::get_statistics(const Scan& scan, const exe
   return statistics;
 }
 
-std::shared_ptr<ChangeFeed> ViewCache::find_feed(const Scan& scan) {
+std::shared_ptr<MarginLoader> ViewCache::find_feed(const Scan& scan) {
   for (auto [entry, end] = feeds_.equal_range(scan.routes->table->id); entry != end; ++entry) {
-    const std::shared_ptr<ChangeFeed> feed = entry->second.lock();
-    if (feed != nullptr && feed->adopt_routes(scan.routes, scan.tablets)) return feed;
+    std::shared_ptr<MarginLoader> margins = entry->second.lock();
+    if (margins != nullptr && margins->get_feed()->adopt_routes(scan.routes, scan.tablets))
+      return margins;
   }
   return nullptr;
 }
@@ -286,7 +369,9 @@ ViewCache::Entry* ViewCache::find_entry(const ChangeFeed* feed, const exec::View
        ++element) {
     Entry& entry = *element->second;
     const uint64_t distance = entry.measure_distance(plan);
-    if (entry.feed != feed || distance > std::min(entry.max_distance, best_distance)) continue;
+    if (entry.feed != feed || !entry.takes_scans() ||
+        distance > std::min(entry.max_distance, best_distance))
+      continue;
     best_entry = &entry;
     best_distance = distance;
   }
@@ -299,7 +384,7 @@ bool ViewCache::admit_plan(PlanStatistics& statistics, const exec::ViewPlan& pla
     return false;
   }
   statistics.add_tokens(1);
-  if (statistics.token_count < kTokensPerBuild || build_count_ == kMaxBuildCount ||
+  if (statistics.token_count < kTokensPerBuild || build_count_ >= kMaxBuildCount ||
       plan.get_key().size() * kBytesPerKeyByte > options_.limit_bytes / 4) {
     return false;
   }
@@ -315,23 +400,26 @@ bool ViewCache::admit_plan(PlanStatistics& statistics, const exec::ViewPlan& pla
   return true;
 }
 
-ViewCache::Entry& ViewCache::add_entry(const Scan& scan, std::shared_ptr<ChangeFeed> feed,
+std::shared_ptr<MarginLoader> ViewCache::add_feed(const Scan& scan) {
+  auto margins = std::make_shared<MarginLoader>(
+      context_,
+      std::make_shared<ChangeFeed>(
+          context_, TabletSet{{scan.routes}, {scan.tablets.begin(), scan.tablets.end()}}));
+  std::erase_if(feeds_, [](const auto& element) { return element.second.expired(); });
+  feeds_.emplace(scan.routes->table->id, margins);
+  return margins;
+}
+
+ViewCache::Entry& ViewCache::add_entry(std::shared_ptr<MarginLoader> margins,
                                        std::shared_ptr<const exec::ViewPlan> plan,
                                        PlanStatistics& statistics) {
-  if (feed == nullptr) {
-    feed = std::make_shared<ChangeFeed>(
-        context_, TabletSet{{scan.routes}, {scan.tablets.begin(), scan.tablets.end()}});
-    std::erase_if(feeds_, [](const auto& element) { return element.second.expired(); });
-    feeds_.emplace(scan.routes->table->id, feed);
-  }
-  Entry& entry = entries_.emplace_back(*this, std::move(feed), std::move(plan), statistics);
+  Entry& entry = entries_.emplace_back(*this, std::move(margins), std::move(plan), statistics);
   entry.list_position = std::prev(entries_.end());
   entries_by_key_.emplace(entry.plan->get_key(), &entry);
-  ++build_count_;
+  entry.count_build();
   ++context_.statistics.view_build_count;
   metrics_.add_count(ViewCounter::kBuilds);
   ++metrics_.view_count;
-  entry.observe_progress();
   return entry;
 }
 
@@ -339,10 +427,11 @@ void ViewCache::remove_entry(Entry& entry, ViewCounter counter, std::string_view
   spdlog::debug("dropped a view: table={} size_bytes={}: {}",
                 entry.feed->get_tablets().owners[0]->table->name, entry.size_bytes, cause);
   entry.driver->stop_view();
+  entry.end_refresh();
   metrics_.add_count(counter);
   --metrics_.view_count;
   metrics_.size_bytes -= entry.size_bytes;
-  build_count_ -= entry.is_building ? 1 : 0;
+  entry.count_build();
   const auto [first, end] = entries_by_key_.equal_range(entry.plan->get_key());
   entries_by_key_.erase(
       std::find_if(first, end, [&](const auto& element) { return element.second == &entry; }));

@@ -16,6 +16,7 @@
 namespace nyala::client_internal {
 
 class ChangeFeed;
+class MarginLoader;
 
 /// Finds the view of a scan, and decides which views are built and stay in memory. Thread
 /// ownership: the event loop.
@@ -50,13 +51,14 @@ class ViewCache {
   bool may_use_view(const Scan& scan) const;
   Lookup look_up_view(const Scan& scan, ViewCallback on_result);
   PlanStatistics& get_statistics(const Scan& scan, const exec::ViewPlan& plan);
-  /// Returns null unless the scan's tablets have a feed.
-  std::shared_ptr<ChangeFeed> find_feed(const Scan& scan);
+  /// These return the loader that has the feed of the scan's tablets. The first may return null.
+  std::shared_ptr<MarginLoader> find_feed(const Scan& scan);
+  std::shared_ptr<MarginLoader> add_feed(const Scan& scan);
   /// Returns the entry with the nearest bounds, or null.
   Entry* find_entry(const ChangeFeed* feed, const exec::ViewPlan& plan);
   /// Returns false unless a view of the plan is due, and there is memory for it.
   bool admit_plan(PlanStatistics& statistics, const exec::ViewPlan& plan);
-  Entry& add_entry(const Scan& scan, std::shared_ptr<ChangeFeed> feed,
+  Entry& add_entry(std::shared_ptr<MarginLoader> margins,
                    std::shared_ptr<const exec::ViewPlan> plan, PlanStatistics& statistics);
   /// Stops the entry's view at once, and destroys it later.
   void remove_entry(Entry& entry, ViewCounter counter, std::string_view cause);
@@ -70,7 +72,7 @@ class ViewCache {
   size_t build_count_ = 0;
   /// A direct-mapped table by the hash of a key, allocated at the first lookup.
   std::vector<PlanStatistics> statistics_;
-  std::multimap<TableId, std::weak_ptr<ChangeFeed>> feeds_;
+  std::multimap<TableId, std::weak_ptr<MarginLoader>> feeds_;
   /// From the least to the most recently used.
   EntryList entries_;
   std::multimap<std::string_view, Entry*> entries_by_key_;

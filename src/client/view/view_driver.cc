@@ -4,8 +4,6 @@
 
 #include "client/context.h"
 #include "client/scan/table_scanner.h"
-#include "exec/result/partial_format.h"
-#include "protocol/view_protocol.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -17,18 +15,10 @@ constexpr size_t kMaxWaitingStepCount = 64;
 constexpr size_t kMaxTaskScanCount = 32;
 /// A margin may need a second load after one that ran already, and a third after it was too large.
 constexpr uint32_t kMaxMarginLoadCount = 3;
+/// A scan at a given snapshot needs another round after each load or catch-up.
+constexpr uint32_t kMaxGivenRoundCount = 3;
 /// What a decoded step takes for each of its encoded bytes.
 constexpr size_t kDecodedStepFactor = 4;
-
-/// The view of a distinct count would bring all values to this client, and each hit would count
-/// them again on one thread. Beyond this state on one server, a distributed query is faster.
-constexpr size_t kMaxDistinctBuildBytes = 8 << 20;
-
-size_t get_max_build_bytes(const ScanPlan& plan, const exec::ViewOptions& options) {
-  return std::ranges::contains(plan.aggregates, AggregateKind::kCountDistinct, &Aggregate::kind)
-             ? std::min(options.memory_limit_bytes, kMaxDistinctBuildBytes)
-             : options.memory_limit_bytes;
-}
 
 }  // namespace
 
@@ -37,49 +27,24 @@ ViewDriver::ViewDriver(Context& context, std::shared_ptr<ChangeFeed> feed,
                        Observer& observer)
     : context_(context),
       feed_(std::move(feed)),
-      plan_(std::move(plan)),
       options_(options),
+      plan_(std::move(plan)),
       columns_(plan_->list_columns()),
       observer_(&observer),
-      view_(exec::View::create_view(*plan_, options)),
-      is_built_(!plan_->get_scan_plan().is_aggregation) {}
+      view_(exec::View::create_view(*plan_, options)) {}
 
 void ViewDriver::start_subscription(const IssuedTimestamp& snapshot) {
-  snapshot_ = snapshot;
-  if (observer_ != nullptr && !is_built_) start_build();
-}
-
-void ViewDriver::start_build() {
-  build_ = std::make_unique<PartialResultRead>(
-      context_, feed_->get_tablets().tablets,
-      feed_->make_read_settings(plan_->make_build_plan(), snapshot_, &metadata_),
-      [this](const SharedBytes& result) -> Result<void> {
-        build_results_.push_back(result);
-        schedule_task();
-        return {};
-      },
-      kBuildViewMethod,
-      [this](ScanRequest scan) {
-        return encode_message(BuildViewRequest{
-            std::move(scan), get_max_build_bytes(plan_->get_scan_plan(), options_)});
-      });
-  build_->start_calls([this](const Result<void>& result) {
-    if (!result) return fail_view(Error(result.error()));
-    build_.reset();
-    schedule_task();
-  });
+  snapshot_ = last_snapshot_ = snapshot;
 }
 
 void ViewDriver::add_step(const std::shared_ptr<FeedStep>& step) {
   if (observer_ == nullptr) return;
-  queue_.push_back({step});
-  queued_cost_ += step->cost;
-  queued_bytes_ += step->size_bytes;
+  last_snapshot_ = step->snapshot;
+  enqueue_item({step});
   if (queued_bytes_ * kDecodedStepFactor > 2 * options_.memory_limit_bytes) {
     return fail_view({ErrorCode::kResourceExhausted,
                       fmt::format("a view is too far behind: queued_bytes={}", queued_bytes_)});
   }
-  schedule_task();
   observer_->observe_step(*step);
 }
 
@@ -90,6 +55,8 @@ void ViewDriver::end_subscription(const Error& cause) {
 
 void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
   read->enter_stage(ViewRead::Stage::kRound);
+  read->view_token = read_token_;
+  ++read->round_count;
   const std::optional<IssuedTimestamp> snapshot = read->snapshot;
   auto waiter = [driver = weak_from_this(), read = std::move(read)](const FeedStep& step) mutable {
     const std::shared_ptr<ViewDriver> self = driver.lock();
@@ -105,17 +72,93 @@ void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
 
 void ViewDriver::enqueue_read(std::unique_ptr<ViewRead> read) {
   if (observer_ == nullptr || read->is_cancelled()) return;
-  read->enter_stage(is_built_ ? ViewRead::Stage::kQueue : ViewRead::Stage::kLoad);
+  read->enter_stage(is_suspended_ ? ViewRead::Stage::kLoad : ViewRead::Stage::kQueue);
   ViewScan scan{read->plan};
-  queue_.push_back({std::move(scan), std::move(read)});
-  ++urgent_item_count_;
+  enqueue_item({std::move(scan), std::move(read)});
+}
+
+void ViewDriver::enqueue_update(ViewUpdate update, UpdateCallback on_done) {
+  enqueue_item({std::move(update), nullptr, std::move(on_done)});
+}
+
+void ViewDriver::submit_update(ViewUpdate update, UpdateCallback on_done) {
+  submitted_items_.push_back({std::move(update), nullptr, std::move(on_done)});
   schedule_task();
 }
 
+void ViewDriver::enqueue_item(Item item) {
+  if (const FeedStep* step = item.find_step()) {
+    queued_cost_ += step->cost;
+    queued_bytes_ += step->size_bytes;
+  }
+  urgent_item_count_ += item.is_urgent() ? 1 : 0;
+  queue_.push_back(std::move(item));
+  schedule_task();
+}
+
+ViewDriver::Item ViewDriver::dequeue_item() {
+  Item item = std::move(queue_.front());
+  queue_.pop_front();
+  if (const FeedStep* step = item.find_step()) {
+    snapshot_ = step->snapshot;
+    metadata_.add_metadata(step->metadata);
+    queued_cost_ -= step->cost;
+    queued_bytes_ -= step->size_bytes;
+  }
+  urgent_item_count_ -= item.is_urgent() ? 1 : 0;
+  return item;
+}
+
+bool ViewDriver::has_queued_reads() const {
+  return std::ranges::any_of(queue_, [](const Item& item) { return item.read != nullptr; });
+}
+
+void ViewDriver::resume_queue() {
+  is_suspended_ = false;
+  schedule_task();
+}
+
+void ViewDriver::skip_steps() {
+  for (size_t count = queue_.size(); count > 0; --count) {
+    Item item = dequeue_item();
+    if (item.read == nullptr) continue;
+    item.read->enter_stage(ViewRead::Stage::kLoad);
+    enqueue_item(std::move(item));
+  }
+}
+
+void ViewDriver::replace_view() {
+  ++task_number_;
+  submitted_items_.clear();
+  running_items_.clear();
+  view_ = exec::View::create_view(*plan_, options_);
+}
+
+void ViewDriver::handle_gap() {
+  context_.views.get_metrics().add_count(ViewCounter::kCatchUps);
+  suspend_queue();
+  gap_step_ = std::make_shared<FeedStep>();
+  gap_step_->snapshot = queue_.front().find_step()->snapshot;
+  gap_step_->columns = columns_;
+  gap_read_ = feed_->make_step_read(snapshot_, *gap_step_, std::nullopt);
+  gap_read_->start_calls([this](const Result<void>& result) {
+    if (!result || gap_step_->is_gap) {
+      context_.views.get_metrics().add_count(ViewCounter::kFailedCatchUps);
+      return fail_view({ErrorCode::kUnavailable, "the changes of a step are too many or unknown"});
+    }
+    gap_read_.reset();
+    const FeedStep& gap = *queue_.front().find_step();
+    queued_cost_ += gap_step_->cost - gap.cost;
+    queued_bytes_ += gap_step_->size_bytes - gap.size_bytes;
+    queue_.front().work = std::move(gap_step_);
+    resume_queue();
+  });
+}
+
 void ViewDriver::schedule_task() {
-  const bool is_due = is_built_ ? urgent_item_count_ != 0 || queued_cost_ >= kMinTaskCost ||
-                                      queue_.size() >= kMaxWaitingStepCount
-                                : !build_results_.empty() || (snapshot_.timestamp && !build_);
+  const bool is_due = !submitted_items_.empty() ||
+                      (!is_suspended_ && (urgent_item_count_ != 0 || queued_cost_ >= kMinTaskCost ||
+                                          queue_.size() >= kMaxWaitingStepCount));
   if (!is_due || view_ == nullptr || std::exchange(is_task_scheduled_, true)) return;
   context_.scheduler.get_loop().defer_task([driver = weak_from_this()] {
     if (const std::shared_ptr<ViewDriver> self = driver.lock()) self->start_task();
@@ -125,44 +168,43 @@ void ViewDriver::schedule_task() {
 void ViewDriver::start_task() {
   is_task_scheduled_ = false;
   if (observer_ == nullptr) return;
-  for (SharedBytes& result : std::exchange(build_results_, {})) {
-    running_items_.push_back({BuildResult{std::move(result)}});
-  }
-  if (is_built_) take_items();
-  if (observer_ == nullptr) return;
+  running_items_ = std::exchange(submitted_items_, {});
+  take_items();
+  if (running_items_.empty()) return;
   task_start_time_ = context_.scheduler.get_time();
   ViewWorkBatch batch{std::move(view_)};
   for (Item& item : running_items_) batch.work.push_back(std::move(item.work));
   context_.environment.get_executor().submit_task(
       TaskPriority::kShortScan, [&loop = context_.scheduler.get_loop(), driver = weak_from_this(),
-                                 batch = std::move(batch)] mutable {
+                                 batch = std::move(batch), number = ++task_number_] mutable {
         batch.run_work();
-        loop.post_task([driver = std::move(driver), batch = std::move(batch)] mutable {
-          if (const auto self = driver.lock()) self->finish_task(std::move(batch));
+        loop.post_task([driver = std::move(driver), batch = std::move(batch), number] mutable {
+          const auto self = driver.lock();
+          if (self != nullptr && self->task_number_ == number) self->finish_task(std::move(batch));
         });
       });
 }
 
 void ViewDriver::take_items() {
-  for (size_t scan_count = 0; !queue_.empty() && scan_count < kMaxTaskScanCount;) {
-    Item item = std::move(queue_.front());
-    queue_.pop_front();
-    if (const auto* step = std::get_if<std::shared_ptr<FeedStep>>(&item.work)) {
-      snapshot_ = (*step)->snapshot;
-      metadata_.add_metadata((*step)->metadata);
-      queued_cost_ -= (*step)->cost;
-      queued_bytes_ -= (*step)->size_bytes;
-    } else {
-      --urgent_item_count_;
+  for (size_t scan_count = 0;
+       !is_suspended_ && !queue_.empty() && scan_count < kMaxTaskScanCount;) {
+    if (const FeedStep* step = queue_.front().find_step(); step != nullptr && step->is_gap) {
+      if (running_items_.empty()) handle_gap();
+      return;
     }
+    Item item = dequeue_item();
     if (item.read != nullptr) {
-      if (item.read->is_cancelled()) continue;
-      // After a load, the view may be at the earlier snapshot of another scan.
-      if (snapshot_.timestamp < item.read->min_timestamp && !item.read->snapshot) {
-        add_read(std::move(item.read));
+      const ViewRead& read = *item.read;
+      if (read.is_cancelled()) continue;
+      // After a load or a catch-up, the view may be at the snapshot of another scan.
+      if (read.snapshot ? snapshot_.timestamp != read.snapshot->timestamp
+                        : snapshot_.timestamp < read.min_timestamp) {
+        if (!read.snapshot || (read.round_count < kMaxGivenRoundCount &&
+                               is_recent_snapshot(context_, read.snapshot->timestamp))) {
+          add_read(std::move(item.read));
+        }
         continue;
       }
-      if (item.read->snapshot && snapshot_.timestamp != item.read->snapshot->timestamp) continue;
       ++scan_count;
     }
     item.snapshot = snapshot_;
@@ -175,11 +217,10 @@ void ViewDriver::finish_task(ViewWorkBatch batch) {
   context_.views.get_metrics().add_count(
       ViewCounter::kTaskMicroseconds,
       (context_.scheduler.get_time() - task_start_time_) / std::chrono::microseconds(1));
-  if (!batch.result) return fail_view(batch.result.error());
+  if (!batch.result) return handle_failure(batch.result.error());
   view_ = std::move(batch.view);
   size_bytes_ = batch.view_bytes;
   covered_row_count_ = view_->get_covered_row_count();
-  is_built_ |= build_ == nullptr && build_results_.empty();
   std::vector<Item> items = std::exchange(running_items_, {});
   // A scan's callback may stop this view.
   for (size_t index = 0; index < items.size() && observer_ != nullptr; ++index) {
@@ -189,9 +230,12 @@ void ViewDriver::finish_task(ViewWorkBatch batch) {
     } else if (const auto* load = std::get_if<LoadResult>(&batch.work[index])) {
       auto entry = loads_.extract(load->load_id);
       for (auto& read : entry.mapped().reads) enqueue_read(std::move(read));
+    } else if (items[index].on_done) {
+      items[index].on_done();
     }
   }
   if (observer_ == nullptr) return;
+  inspect_view();
   schedule_task();
   observer_->observe_progress();
 }
@@ -201,65 +245,40 @@ void ViewDriver::handle_answer(Item& item, exec::ViewAnswer answer) {
   const uint32_t max_load_count = plan_->get_scan_plan().is_aggregation ? kMaxMarginLoadCount : 1;
   if (answer.rows) {
     if (read.load_count < max_load_count) observer_->observe_scan(*read.plan, ScanOutcome::kHit);
+    plan_ = read.plan;
     ++context_.statistics.view_hit_count;
     return read.send_result(
         {*std::move(answer.rows), item.snapshot.timestamp, metadata_, std::move(read.timing)});
   }
-  if (answer.load_id == 0 || read.load_count == max_load_count) {
+  if ((answer.load_id == 0 && !answer.needs_margin) || read.load_count == max_load_count) {
     return observer_->observe_scan(*read.plan,
                                    answer.is_too_far ? ScanOutcome::kTooFar : ScanOutcome::kMiss);
   }
-  // By the end of the load, the view has left a given snapshot.
-  if (read.snapshot) return;
+  // By the end of the load, the view has left a given snapshot, and the tablets are as fast.
+  if (read.snapshot && !answer.needs_margin) return;
   ++read.load_count;
   read.enter_stage(ViewRead::Stage::kLoad);
+  if (answer.needs_margin) return wait_for_margin(std::move(item.read));
   loads_.at(answer.load_id).reads.push_back(std::move(item.read));
 }
 
 void ViewDriver::start_load(exec::ViewLoad load, const IssuedTimestamp& snapshot) {
   const TabletSet& tablets = feed_->get_tablets();
   std::shared_ptr<void>& operation = loads_[load.id].operation;
-  context_.views.get_metrics().add_count(load.plan.sort_keys.empty() ? ViewCounter::kMarginLoads
-                                                                     : ViewCounter::kSliceLoads);
-  if (!load.plan.sort_keys.empty()) {
-    const ScanOptions options{
-        .snapshot = Snapshot{.timestamp = snapshot.timestamp,
-                             .issued = std::make_shared<IssuedTimestamp>(snapshot)},
-        .is_snapshot_leased = true,
-        .allows_views = false};
-    operation = std::make_shared<RowCollector>(
-        context_, tablets.owners[0]->table, std::move(load.plan), options,
-        [this, id = load.id](Result<ScanResult> result) {
-          finish_load(LoadResult{id, std::move(result).transform([](ScanResult rows) {
+  context_.views.get_metrics().add_count(ViewCounter::kSliceLoads);
+  const ScanOptions options{
+      .snapshot = Snapshot{.timestamp = snapshot.timestamp,
+                           .issued = std::make_shared<IssuedTimestamp>(snapshot)},
+      .is_snapshot_leased = true,
+      .allows_views = false};
+  operation = std::make_shared<RowCollector>(
+      context_, tablets.owners[0]->table, std::move(load.plan), options,
+      [this, id = load.id](Result<ScanResult> result) {
+        enqueue_item({LoadResult{id, std::move(result).transform([](ScanResult rows) {
                                    return rows.batches.empty() ? ColumnBatch()
                                                                : std::move(rows.batches[0]);
-                                 })});
-        });
-    return;
-  }
-  // Each server gets twice its share of the limit, so that they do not all send the whole.
-  const auto result = std::make_shared<LoadResult>(LoadResult{load.id, {}, load.plan});
-  const uint64_t limit = load.plan.limit.value();
-  const uint64_t server_count = std::max<uint64_t>(context_.servers.get_server_count(), 2);
-  load.plan.limit = 2 * limit / std::min<uint64_t>(server_count, tablets.tablets.size()) + 1;
-  const auto read = std::make_shared<PartialResultRead>(
-      context_, tablets.tablets, feed_->make_read_settings(load.plan, snapshot),
-      [result, limit = *load.plan.limit](const SharedBytes& bytes) -> Result<void> {
-        result->partial_results.push_back(bytes);
-        if (exec::count_partial_rows(bytes.get_view()) < limit) return {};
-        return make_error(ErrorCode::kLimitExceeded, "a margin exceeds limit={}", limit);
+                                 })}});
       });
-  read->start_calls([this, result](const Result<void>& status) {
-    finish_load(status ? std::move(*result)
-                       : LoadResult{result->load_id, std::unexpected(status.error())});
-  });
-  operation = read;
-}
-
-void ViewDriver::finish_load(LoadResult result) {
-  queue_.push_back({std::move(result)});
-  ++urgent_item_count_;
-  schedule_task();
 }
 
 void ViewDriver::fail_view(const Error& cause) {
@@ -269,8 +288,8 @@ void ViewDriver::fail_view(const Error& cause) {
 
 void ViewDriver::stop_view() {
   observer_ = nullptr;
-  build_.reset();
-  build_results_.clear();
+  gap_read_.reset();
+  submitted_items_.clear();
   queue_.clear();
   running_items_.clear();
   loads_.clear();

@@ -13,8 +13,9 @@
 namespace nyala::client_internal {
 
 /// Steps and scans wait in one queue, so each scan finds the view at the snapshot of its round. One
-/// task at a time works through the queue. Thread ownership: the event loop.
-class ViewDriver final : public FeedSubscriber, public std::enable_shared_from_this<ViewDriver> {
+/// task at a time works through the queue. An aggregation needs the subclass AggregateDriver.
+/// Thread ownership: the event loop.
+class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<ViewDriver> {
  public:
   enum class ScanOutcome : uint8_t { kHit, kMiss, kTooFar };
 
@@ -37,9 +38,12 @@ class ViewDriver final : public FeedSubscriber, public std::enable_shared_from_t
 
   void add_read(std::unique_ptr<ViewRead> read);
   /// Makes its scans read the tablets, and calls the observer no more.
-  void stop_view();
+  virtual void stop_view();
 
-  bool is_built() const { return is_built_; }
+  virtual bool is_building() const { return false; }
+  bool has_reads() const { return read_token_.use_count() > 1; }
+  /// That of the last hit, or else the first.
+  const std::shared_ptr<const exec::ViewPlan>& get_plan() const { return plan_; }
   uint64_t get_covered_row_count() const { return covered_row_count_; }
   size_t get_size_bytes() const { return size_bytes_; }
 
@@ -48,11 +52,60 @@ class ViewDriver final : public FeedSubscriber, public std::enable_shared_from_t
   void add_step(const std::shared_ptr<FeedStep>& step) override;
   void end_subscription(const Error& cause) override;
 
+ protected:
+  using UpdateCallback = std::move_only_function<void()>;
+
+  virtual void enqueue_read(std::unique_ptr<ViewRead> read);
+  /// Runs between tasks, when the next item is a gap. By default, the view reads that step again
+  /// with only its own columns, and with the servers' limit on the rows.
+  virtual void handle_gap();
+  /// Follows each task that has succeeded.
+  virtual void inspect_view() {}
+  virtual void wait_for_margin(std::unique_ptr<ViewRead> read) {}
+  /// For the error of a task.
+  virtual void handle_failure(const Error& cause) { fail_view(cause); }
+  void fail_view(const Error& cause);
+
+  /// The update follows the queued items. With `on_done`, it starts a task.
+  void enqueue_update(ViewUpdate update, UpdateCallback on_done = {});
+  /// The update precedes the queued items, and runs even while those are suspended.
+  void submit_update(ViewUpdate update, UpdateCallback on_done = {});
+  void suspend_queue() { is_suspended_ = true; }
+  void resume_queue();
+  /// Discards the queued steps and updates, which makes the last step's snapshot the view's.
+  void skip_steps();
+  /// Starts with an empty view, and ignores any running task. Requires a suspended queue.
+  void replace_view();
+
+  bool is_stopped() const { return observer_ == nullptr; }
+  bool has_queued_reads() const;
+  /// Requires that no task is running.
+  exec::View& get_view() const { return *view_; }
+  const IssuedTimestamp& get_snapshot() const { return snapshot_; }
+  /// After all queued items.
+  const IssuedTimestamp& get_last_snapshot() const { return last_snapshot_; }
+
+  Context& context_;
+  const std::shared_ptr<ChangeFeed> feed_;
+  const exec::ViewOptions options_;
+  /// Of all steps and builds.
+  ScanMetadata metadata_;
+
  private:
-  /// One step, scan, result of the build or result of a load.
+  /// One step, scan, update or result of a load.
   struct Item {
+    bool is_urgent() const {
+      return read != nullptr || on_done != nullptr || std::holds_alternative<LoadResult>(work);
+    }
+    /// Returns null unless it is a step.
+    const FeedStep* find_step() const {
+      const auto* step = std::get_if<std::shared_ptr<FeedStep>>(&work);
+      return step != nullptr ? step->get() : nullptr;
+    }
+
     ViewWork work;
     std::unique_ptr<ViewRead> read;
+    UpdateCallback on_done;
     /// That of the view during `work`. Set when the item leaves the queue.
     IssuedTimestamp snapshot;
   };
@@ -62,10 +115,9 @@ class ViewDriver final : public FeedSubscriber, public std::enable_shared_from_t
     std::vector<std::unique_ptr<ViewRead>> reads;
   };
 
-  void start_build();
   void start_load(exec::ViewLoad load, const IssuedTimestamp& snapshot);
-  void finish_load(LoadResult result);
-  void enqueue_read(std::unique_ptr<ViewRead> read);
+  void enqueue_item(Item item);
+  Item dequeue_item();
   /// Starts a task after the ready events, if one is due.
   void schedule_task();
   void start_task();
@@ -73,12 +125,8 @@ class ViewDriver final : public FeedSubscriber, public std::enable_shared_from_t
   void take_items();
   void finish_task(ViewWorkBatch batch);
   void handle_answer(Item& item, exec::ViewAnswer answer);
-  void fail_view(const Error& cause);
 
-  Context& context_;
-  const std::shared_ptr<ChangeFeed> feed_;
-  const std::shared_ptr<const exec::ViewPlan> plan_;
-  const exec::ViewOptions options_;
+  std::shared_ptr<const exec::ViewPlan> plan_;
   const std::vector<Expression> columns_;
   /// Null once the view has stopped.
   Observer* observer_;
@@ -87,19 +135,22 @@ class ViewDriver final : public FeedSubscriber, public std::enable_shared_from_t
 
   /// After the items that have left queue_.
   IssuedTimestamp snapshot_;
-  /// Of all steps.
-  ScanMetadata metadata_;
-  std::unique_ptr<PartialResultRead> build_;
-  std::vector<SharedBytes> build_results_;
-  bool is_built_ = false;
+  IssuedTimestamp last_snapshot_;
+  std::vector<Item> submitted_items_;
+  bool is_suspended_ = false;
   std::deque<Item> queue_;
-  /// The sums over the steps of queue_, and the number of its other items.
+  /// The sums over the steps of queue_, and the number of its items that start a task.
   uint64_t queued_cost_ = 0;
   size_t queued_bytes_ = 0;
   size_t urgent_item_count_ = 0;
   std::vector<Item> running_items_;
   bool is_task_scheduled_ = false;
+  uint64_t task_number_ = 0;
   MonotonicTime task_start_time_;
+  /// See handle_gap.
+  std::shared_ptr<FeedStep> gap_step_;
+  std::unique_ptr<PartialResultRead> gap_read_;
+  const std::shared_ptr<void> read_token_ = std::make_shared<char>();
   std::map<uint64_t, Load> loads_;
   /// As of the last task.
   uint64_t covered_row_count_ = 0;

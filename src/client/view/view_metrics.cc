@@ -13,6 +13,12 @@ ViewCounterDescription describe_view_counter(ViewCounter counter) {
       return {"fallbacks", "Scans that waited for a view, and then read the tablets"};
     case kBuilds:
       return {"builds", "Views that were started"};
+    case kRefreshes:
+      return {"refreshes", "Builds that replace a view in use before its state is exhausted"};
+    case kCatchUps:
+      return {"catch_ups", "Reads that replace the missing rows of steps for one view"};
+    case kFailedCatchUps:
+      return {"failed_catch_ups", "Catch-ups after which the view started anew"};
     case kSliceLoads:
       return {"slice_loads", "Scans that load the first rows of a view"};
     case kMarginLoads:
@@ -21,6 +27,10 @@ ViewCounterDescription describe_view_counter(ViewCounter counter) {
       return {"rounds", "Rounds of all feeds"};
     case kGivenSnapshotRounds:
       return {"given_snapshot_rounds", "Rounds to a snapshot that a scan had already"};
+    case kFailedRounds:
+      return {"failed_rounds", "Timeouts after which a feed continued from its last step"};
+    case kGaps:
+      return {"gaps", "Rounds whose changes were too many to send"};
     case kChangedRows:
       return {"changed_rows", "The servers' work for rounds, in units of one changed row"};
     case kChangeBytes:
@@ -39,14 +49,14 @@ ViewCounterDescription describe_view_counter(ViewCounter counter) {
       return {"state_drops", "Views dropped because a build, a load or a step failed"};
     case kFeedDrops:
       return {"feed_drops", "Views dropped because their feed ended"};
+    case kRefreshDrops:
+      return {"refresh_drops", "Views that a refresh has replaced"};
     case kTableFeedEnds:
       return {"table_feed_ends", "Feeds ended by a change of the schema or of the tablets"};
-    case kLimitFeedEnds:
-      return {"limit_feed_ends", "Feeds ended by changes that a server could not read"};
     case kHistoryFeedEnds:
-      return {"history_feed_ends", "Feeds ended by a long pause, a fence or a recovery"};
+      return {"history_feed_ends", "Feeds ended by discarded history, a fence or a recovery"};
     case kOutageFeedEnds:
-      return {"outage_feed_ends", "Feeds ended by a timeout or another error"};
+      return {"outage_feed_ends", "Feeds ended by a long outage or another error"};
   }
   std::unreachable();
 }

@@ -4,6 +4,11 @@
 
 namespace nyala::client_internal {
 
+bool is_recent_snapshot(const Context& context, Timestamp snapshot) {
+  constexpr Duration kMaxAge = std::chrono::milliseconds(500);
+  return add_duration(snapshot, kMaxAge) >= context.clock.get_greatest_clock();
+}
+
 ViewRead::ViewRead(Context& context, std::weak_ptr<ViewCallback> callback)
     : context_(context),
       callback_(std::move(callback)),

@@ -17,6 +17,9 @@ namespace nyala::client_internal {
 
 struct Context;
 
+/// False if `snapshot` is so old that all views of a feed would revert and repeat too many changes.
+bool is_recent_snapshot(const Context& context, Timestamp snapshot);
+
 struct ViewResult {
   ColumnBatch rows;
   Timestamp timestamp;
@@ -52,8 +55,11 @@ class ViewRead {
   /// The snapshot of its round. A later one is as good, unless `snapshot` is set.
   Timestamp min_timestamp;
   ScanTiming timing;
-  /// The loads for which it has waited.
+  /// The loads for which it has waited, and the rounds.
   uint32_t load_count = 0;
+  uint32_t round_count = 0;
+  /// Shared by the reads of one view.
+  std::shared_ptr<void> view_token;
 
  private:
   Context& context_;

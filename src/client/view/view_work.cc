@@ -1,18 +1,7 @@
 #include "client/view/view_work.h"
 
-#include "exec/scan_merger.h"
-
 namespace nyala::client_internal {
 namespace {
-
-Result<ColumnBatch> merge_rows(ScanPlan plan, std::span<const SharedBytes> partial_results) {
-  plan.limit.reset();
-  ScanMerger merger(plan);
-  for (const SharedBytes& result : partial_results) {
-    RETURN_IF_ERROR(merger.add_partial_result(result.get_view()));
-  }
-  return merger.take_result();
-}
 
 Result<void> perform_work(exec::View& view, std::span<ViewWork> work_list) {
   std::vector<const exec::ChangeStep*> steps;
@@ -30,12 +19,9 @@ Result<void> perform_work(exec::View& view, std::span<ViewWork> work_list) {
       ASSIGN_OR_RETURN(scan->answer, view.answer_scan(*scan->plan));
       scan->loads = view.take_loads();
     } else if (auto* load = std::get_if<LoadResult>(&work)) {
-      if (load->plan)
-        load->rows = merge_rows(*load->plan, std::exchange(load->partial_results, {}));
       RETURN_IF_ERROR(view.finish_load(load->load_id, std::move(load->rows)));
     } else {
-      RETURN_IF_ERROR(
-          view.add_build_result(std::exchange(std::get<BuildResult>(work).bytes, {}).get_view()));
+      RETURN_IF_ERROR(std::exchange(std::get<ViewUpdate>(work), {})(view));
     }
   }
   return steps.empty() ? Result<void>() : view.apply_steps(steps);

@@ -1,6 +1,7 @@
 // What one task of the executor does with a view.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <variant>
 #include <vector>
@@ -10,16 +11,11 @@
 
 namespace nyala::client_internal {
 
-struct BuildResult {
-  SharedBytes bytes;
-};
+using ViewUpdate = std::move_only_function<Result<void>(exec::View&)>;
 
 struct LoadResult {
   uint64_t load_id = 0;
   Result<ColumnBatch> rows;
-  /// If set, the rows are instead the merge of partial_results.
-  std::optional<ScanPlan> plan;
-  std::vector<SharedBytes> partial_results;
 };
 
 struct ViewScan {
@@ -29,7 +25,7 @@ struct ViewScan {
   std::vector<exec::ViewLoad> loads;
 };
 
-using ViewWork = std::variant<std::shared_ptr<FeedStep>, BuildResult, LoadResult, ViewScan>;
+using ViewWork = std::variant<std::shared_ptr<FeedStep>, ViewUpdate, LoadResult, ViewScan>;
 
 /// One thread has it at a time.
 struct ViewWorkBatch {

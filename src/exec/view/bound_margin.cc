@@ -7,8 +7,10 @@
 namespace nyala::exec {
 namespace {
 
-/// A load exceeds the values of the previous one, or of the move, by at most this factor.
+/// A load exceeds the values of the previous one, or of the move, by at most this factor. The first
+/// knows no density of the rows, and has a lower one.
 constexpr double kMaxGrowthFactor = 8;
+constexpr double kFirstGrowthFactor = 2;
 /// Segments behind the bound stay while the margin has at most this multiple of its target.
 constexpr uint64_t kRetainedRowFactor = 4;
 /// A smaller block is rebuilt with further rows, so that each step does not add a block.
@@ -20,11 +22,12 @@ int64_t add_saturating(int64_t value, Int128 addend) {
 
 double count_values(Bounds values) { return static_cast<double>(values.get_span()) + 1; }
 
+bool contains_value(Bounds values, int64_t value) { return values.contains_bounds({value, value}); }
+
 }  // namespace
 
-BoundMargin::BoundMargin(const Expression& column, std::span<const Expression> columns,
-                         int64_t position)
-    : column_id_(column.column), visited_values_{position, position} {
+BoundMargin::BoundMargin(Expression column, std::span<const Expression> columns)
+    : column_(std::move(column)) {
   for (const Expression& element : columns) {
     column_ids_.push_back(element.column);
     types_.push_back(element.type);
@@ -48,145 +51,172 @@ bool BoundMargin::can_hold_values(Bounds values, const Limits& limits) const {
 
 Int128 BoundMargin::choose_lookahead(Bounds passed_values, const Limits& limits) const {
   const double move_size = count_values(passed_values);
-  double lookahead = kMaxGrowthFactor * std::max(move_size, loaded_value_count_);
-  if (rows_per_value_ != 0) {
-    const auto count_values_of = [&](uint64_t row_count) {
-      return static_cast<double>(row_count) / rows_per_value_;
-    };
-    lookahead = std::min({lookahead, count_values_of(limits.max_row_count / 4),
-                          std::max(count_values_of(limits.target_row_count), 4 * move_size)});
-  }
-  return static_cast<Int128>(lookahead);
+  if (rows_per_value_ == 0) return static_cast<Int128>(kFirstGrowthFactor * move_size);
+  const auto count_values_of = [&](uint64_t row_count) {
+    return static_cast<double>(row_count) / rows_per_value_;
+  };
+  return static_cast<Int128>(
+      std::min({kMaxGrowthFactor * std::max(move_size, loaded_value_count_),
+                count_values_of(limits.max_row_count / 4),
+                std::max(count_values_of(limits.target_row_count), 4 * move_size)}));
 }
 
-Bounds BoundMargin::start_load(Bounds passed_values, bool is_rising, const Limits& limits) {
-  const Int128 lookahead = choose_lookahead(passed_values, limits);
-  const Bounds held_values = get_values();
-  Bounds values = passed_values;
-  if (is_rising) {
-    if (!held_values.is_empty()) values.min = held_values.max + 1;
-    values.max = add_saturating(std::max(values.max, values.min), lookahead);
-  } else {
-    if (!held_values.is_empty()) values.max = held_values.min - 1;
-    values.min = add_saturating(std::min(values.min, values.max), -lookahead);
-  }
-  return loading_segment_.emplace(values).values;
-}
-
-std::optional<Bounds> BoundMargin::follow_move(Bounds passed_values, bool is_rising,
-                                               const Limits& limits) {
-  const bool is_advancing = !visited_values_.contains_bounds(passed_values);
-  visited_values_.include_bounds(passed_values);
-  if (is_loading()) return std::nullopt;
-  const Int128 lookahead = choose_lookahead(passed_values, limits);
-  while (count_rows() > kRetainedRowFactor * limits.target_row_count) {
-    if (segments_.front().values.max + lookahead / 2 < passed_values.min) {
+void BoundMargin::trim_rows(const Move& move, const Limits& limits) {
+  const Int128 lookahead = choose_lookahead(move.passed_values, limits);
+  const Int128 min_value =
+      move.retained_values.min - (move.is_rising ? lookahead / 2 : 2 * lookahead);
+  const Int128 max_value =
+      move.retained_values.max + (move.is_rising ? 2 * lookahead : lookahead / 2);
+  // The running load must still adjoin the others at its end.
+  const auto adjoins_load = [&](bool is_first) {
+    return loading_segment_ && (loading_segment_->values.max < get_values().min) == is_first;
+  };
+  while (segments_.size() > 1 && count_rows() > kRetainedRowFactor * limits.target_row_count) {
+    if (segments_.front().values.max < min_value && !adjoins_load(true)) {
       segments_.pop_front();
-    } else if (segments_.back().values.min - 2 * lookahead > passed_values.max && !is_advancing) {
+    } else if (segments_.back().values.min > max_value && !adjoins_load(false)) {
       segments_.pop_back();
     } else {
       break;
     }
   }
-  const Bounds held_values = get_values();
-  const int64_t edge = is_rising ? held_values.max : held_values.min;
-  const Int128 distance =
-      is_rising ? Int128{edge} - passed_values.max : Int128{passed_values.min} - edge;
-  if (!is_advancing || distance >= lookahead / 2 || edge == kMinInt64 || edge == kMaxInt64) {
-    return std::nullopt;
-  }
-  return start_load(passed_values, is_rising, limits);
+  if (is_full(limits) && !contains_values(move.passed_values)) clear_rows();
 }
 
-void BoundMargin::finish_load(const std::optional<ColumnBatch>& rows, const Limits& limits) {
-  Segment segment = *std::exchange(loading_segment_, std::nullopt);
-  loaded_value_count_ = count_values(segment.values);
-  rows_per_value_ = static_cast<double>(rows ? rows->row_count + 1 : 4 * limits.max_row_count) /
-                    loaded_value_count_;
-  if (std::exchange(is_load_abandoned_, false) || !rows) return;
-  // Sorted blocks let a move skip most of them. They precede the block that takes further rows.
-  const SortKey key{
-      static_cast<uint32_t>(std::ranges::find(column_ids_, column_id_) - column_ids_.begin())};
-  std::vector<uint32_t> order = find_first_rows(*rows, {&key, 1}, rows->row_count);
-  std::erase_if(order, [&](uint32_t row) {
-    return !has_value_in(rows->columns[key.output_index], row, segment.values);
-  });
-  std::vector<RowBlock>& blocks = segment.rows.added_blocks;
-  for (size_t first = 0; first < order.size(); first += kMaxBlockRows) {
-    ColumnBatch batch = make_empty_batch(types_);
-    append_rows(*rows,
-                std::span(order).subspan(first, std::min(kMaxBlockRows, order.size() - first)),
-                batch);
-    blocks.emplace(blocks.begin(), column_ids_, std::move(batch));
+std::optional<MarginRequest> BoundMargin::plan_load(const Move& move, const Limits& limits) const {
+  if (loading_segment_ || is_full(limits)) return std::nullopt;
+  const Int128 lookahead = choose_lookahead(move.passed_values, limits);
+  const Int128 direction = move.is_rising ? 1 : -1;
+  const auto get_front = [&](Bounds values) { return move.is_rising ? values.max : values.min; };
+  const Bounds held_values = get_values();
+  int64_t last_value = get_front(move.passed_values);
+  int64_t first_value = move.is_rising ? move.passed_values.min : move.passed_values.max;
+  // Concurrent scans arrive out of order, so the first load also extends behind the bound.
+  int64_t rear_value = add_saturating(first_value, -direction * lookahead / 4);
+  if (!held_values.is_empty()) {
+    const int64_t edge = get_front(held_values);
+    const Int128 distance = direction * (Int128{edge} - last_value);
+    rear_value = first_value = add_saturating(edge, direction);
+    if (distance >= lookahead || first_value == edge) return std::nullopt;
+    if (distance >= 0) last_value = first_value;
   }
-  segment.row_count += order.size();
+  last_value = add_saturating(last_value, direction * lookahead);
+  return MarginRequest{column_,
+                       {std::min(rear_value, last_value), std::max(rear_value, last_value)},
+                       first_value,
+                       move.is_rising,
+                       limits.max_row_count};
+}
+
+void BoundMargin::start_load(uint64_t load_id, const MarginRequest& request, int64_t position,
+                             const Limits& limits) {
+  if (loading_segment_ || request.column.column != column_.column || is_full(limits)) return;
+  const Bounds held_values = get_values();
+  Bounds values = request.values;
+  if (held_values.is_empty()) {
+    if (!contains_value(values, request.is_rising ? position : position - 1)) return;
+  } else if (request.is_rising) {
+    if (values.max <= held_values.max || values.min > held_values.max + 1) return;
+    values.min = held_values.max + 1;
+  } else {
+    if (values.min >= held_values.min || values.max < held_values.min - 1) return;
+    values.max = held_values.min - 1;
+  }
+  loading_segment_.emplace(values);
+  load_id_ = load_id;
+}
+
+void BoundMargin::finish_load(uint64_t load_id, std::shared_ptr<const MarginRows> rows) {
+  if (!loading_segment_ || load_id != load_id_) return;
+  Segment segment = *std::exchange(loading_segment_, std::nullopt);
+  if (rows == nullptr) return;
+  loaded_value_count_ = count_values(rows->values);
+  rows_per_value_ = static_cast<double>(rows->row_count + 1) / loaded_value_count_;
+  if (!rows->is_complete) return;
+  segment.row_count += static_cast<uint64_t>(rows_per_value_ * count_values(segment.values));
+  segment.loaded_rows = std::move(rows);
   const bool is_first = segment.values.max < get_values().min;
   segments_.insert(is_first ? segments_.begin() : segments_.end(), std::move(segment));
 }
 
-void BoundMargin::apply_step(const ChangeStep& step, const Limits& limits) {
-  for (const RowSign sign : {1, -1}) {
-    for (const RowBlock& block : step.get_blocks(sign)) {
-      for (Segment& segment : segments_) copy_rows(block, sign, segment);
-      if (is_loading() && !is_load_abandoned_) copy_rows(block, sign, *loading_segment_);
-    }
-  }
-  if (count_rows() <= 2 * limits.max_row_count) return;
+void BoundMargin::clear_rows() {
   segments_.clear();
-  rows_per_value_ = loaded_value_count_ = 0;
-  is_load_abandoned_ = is_loading();
-  if (is_loading()) loading_segment_ = Segment{loading_segment_->values};
+  loading_segment_.reset();
 }
 
-void BoundMargin::copy_rows(const RowBlock& source, RowSign sign, Segment& segment) const {
-  if (source.get_bounds(column_id_).intersect_bounds(segment.values).is_empty()) return;
-  const Column& values = source.get_column(column_id_);
+void BoundMargin::apply_step(const ChangeStep& step, const Limits& limits) {
+  Bounds all_values = get_values();
+  if (loading_segment_) all_values.include_bounds(loading_segment_->values);
+  if (all_values.is_empty()) return;
   std::vector<uint32_t> rows;
-  for (uint32_t row = 0; row < values.get_row_count(); ++row) {
-    if (has_value_in(values, row, segment.values)) rows.push_back(row);
+  for (const RowSign sign : {1, -1}) {
+    for (const RowBlock& block : step.get_blocks(sign)) {
+      if (block.get_bounds(column_.column).intersect_bounds(all_values).is_empty()) continue;
+      const std::span<const int64_t> values = block.get_column(column_.column).get_int64_values();
+      rows.clear();
+      for (uint32_t row = 0; row < values.size(); ++row) {
+        const uint64_t offset =
+            static_cast<uint64_t>(values[row]) - static_cast<uint64_t>(all_values.min);
+        if (offset <= all_values.get_span()) rows.push_back(row);
+      }
+      if (rows.empty()) continue;
+      for (Segment& segment : segments_) copy_rows(block, rows, sign, segment);
+      if (loading_segment_) copy_rows(block, rows, sign, *loading_segment_);
+    }
   }
-  if (rows.empty()) return;
+  if (count_rows() > 3 * limits.max_row_count) clear_rows();
+}
+
+void BoundMargin::copy_rows(const RowBlock& source, std::span<const uint32_t> rows, RowSign sign,
+                            Segment& segment) const {
+  const Column& values = source.get_column(column_.column);
+  std::vector<uint32_t> own_rows;
+  std::ranges::copy_if(rows, std::back_inserter(own_rows),
+                       [&](uint32_t row) { return has_value_in(values, row, segment.values); });
+  if (own_rows.empty()) return;
   std::vector<RowBlock>& blocks =
-      sign > 0 ? segment.rows.added_blocks : segment.rows.removed_blocks;
+      sign > 0 ? segment.changes.added_blocks : segment.changes.removed_blocks;
   ColumnBatch batch = make_empty_batch(types_);
-  if (!blocks.empty() && blocks.back().get_rows().row_count + rows.size() <= kMaxRebuiltBlockRows) {
+  if (!blocks.empty() &&
+      blocks.back().get_rows().row_count + own_rows.size() <= kMaxRebuiltBlockRows) {
     batch = blocks.back().get_rows();
+    segment.change_bytes -= blocks.back().get_size_bytes();
     blocks.pop_back();
   }
   for (size_t index = 0; index < column_ids_.size(); ++index) {
     const Column& column = source.get_column(column_ids_[index]);
-    for (const uint32_t row : rows) batch.columns[index].append_value(column.get_value(row));
+    for (const uint32_t row : own_rows) batch.columns[index].append_value(column.get_value(row));
   }
-  batch.row_count += rows.size();
-  segment.row_count += rows.size();
-  blocks.emplace_back(column_ids_, std::move(batch));
+  batch.row_count += own_rows.size();
+  segment.row_count += own_rows.size();
+  segment.change_bytes += blocks.emplace_back(column_ids_, std::move(batch)).get_size_bytes();
 }
 
-Result<void> BoundMargin::visit_blocks(
-    Bounds values, absl::FunctionRef<Result<void>(const RowBlock&, RowSign)> visit) const {
+Result<void> BoundMargin::visit_blocks(Bounds values, BlockVisitor visit) const {
   for (const Segment& segment : segments_) {
-    if (segment.values.intersect_bounds(values).is_empty()) continue;
-    for (const RowSign sign : {1, -1}) {
-      for (const RowBlock& block : segment.rows.get_blocks(sign)) {
-        if (block.get_bounds(column_id_).intersect_bounds(values).is_empty()) continue;
-        RETURN_IF_ERROR(visit(block, sign));
+    const Bounds own_values = segment.values.intersect_bounds(values);
+    if (own_values.is_empty()) continue;
+    const auto visit_list = [&](std::span<const RowBlock> blocks, RowSign sign) -> Result<void> {
+      for (const RowBlock& block : blocks) {
+        if (block.get_bounds(column_.column).intersect_bounds(own_values).is_empty()) continue;
+        RETURN_IF_ERROR(visit(block, sign, own_values));
       }
+      return {};
+    };
+    RETURN_IF_ERROR(visit_list(segment.loaded_rows->blocks, 1));
+    for (const RowSign sign : {1, -1}) {
+      RETURN_IF_ERROR(visit_list(segment.changes.get_blocks(sign), sign));
     }
   }
   return {};
 }
 
 size_t BoundMargin::get_size_bytes() const {
-  size_t size_bytes = 0;
-  const auto add_segment = [&](const Segment& segment) {
-    for (const RowSign sign : {1, -1}) {
-      for (const RowBlock& block : segment.rows.get_blocks(sign)) {
-        size_bytes += block.get_size_bytes();
-      }
-    }
-  };
-  std::ranges::for_each(segments_, add_segment);
-  if (loading_segment_) add_segment(*loading_segment_);
+  size_t size_bytes = loading_segment_ ? loading_segment_->change_bytes : 0;
+  for (const Segment& segment : segments_) {
+    size_bytes +=
+        segment.change_bytes + segment.loaded_rows->size_bytes / segment.loaded_rows.use_count();
+  }
   return size_bytes;
 }
 

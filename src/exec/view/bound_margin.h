@@ -4,68 +4,89 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "exec/view/change_step.h"
+#include "exec/view/margin_rows.h"
 
 namespace nyala::exec {
 
 /// Holds the rows whose `column` is in one range of values, which touches the bound's position. It
-/// grows by one load at a time. Not thread-safe.
+/// grows by one load at a time, which any view may have requested. Not thread-safe.
 class BoundMargin {
  public:
   struct Limits {
     uint64_t target_row_count = 0;
     uint64_t max_row_count = 0;
   };
+  struct Move {
+    /// Between the bound's old and new position.
+    Bounds passed_values;
+    bool is_rising = false;
+    /// The passed values, and those that the next scan may pass again.
+    Bounds retained_values;
+  };
+  /// Only the rows of `block` whose column is in `values` count.
+  using BlockVisitor =
+      absl::FunctionRef<Result<void>(const RowBlock& block, RowSign, Bounds values)>;
 
   /// The arguments are kColumn expressions. `columns` are those of the rows, and include `column`.
-  BoundMargin(const Expression& column, std::span<const Expression> columns, int64_t position);
+  BoundMargin(Expression column, std::span<const Expression> columns);
 
+  const Expression& get_column() const { return column_; }
   bool contains_values(Bounds values) const { return get_values().contains_bounds(values); }
-  bool is_loading() const { return loading_segment_.has_value(); }
   /// False if `values` probably have too many rows.
   bool can_hold_values(Bounds values, const Limits& limits) const;
+  /// Gives up the rows that are far from the move, if it has many.
+  void trim_rows(const Move& move, const Limits& limits);
+  /// Returns the load that the move needs or that is due ahead of it, unless one is running.
+  std::optional<MarginRequest> plan_load(const Move& move, const Limits& limits) const;
 
-  /// Returns the values to load, so that the bound can pass `passed_values`. Requires !is_loading.
-  Bounds start_load(Bounds passed_values, bool is_rising, const Limits& limits);
-  /// Follows a move of the bound. Returns the values of a load that is due ahead of it, if any.
-  std::optional<Bounds> follow_move(Bounds passed_values, bool is_rising, const Limits& limits);
-  /// `rows` include those at the start of the load, or nothing if they exceeded max_row_count.
-  void finish_load(const std::optional<ColumnBatch>& rows, const Limits& limits);
+  /// Starts to record the changes of the load's rows, if it can use them. `position` is the
+  /// bound's.
+  void start_load(uint64_t load_id, const MarginRequest& request, int64_t position,
+                  const Limits& limits);
+  /// `rows` are those at the start of the load, or null if it has failed.
+  void finish_load(uint64_t load_id, std::shared_ptr<const MarginRows> rows);
+  /// Discards all rows, and ignores the running load.
+  void clear_rows();
 
   /// Takes the changes within its range, which it gives up once they are too many.
   void apply_step(const ChangeStep& step, const Limits& limits);
   /// Visits the blocks that may have `values`. The rows are the added ones without the removed.
-  Result<void> visit_blocks(Bounds values,
-                            absl::FunctionRef<Result<void>(const RowBlock&, RowSign)> visit) const;
+  Result<void> visit_blocks(Bounds values, BlockVisitor visit) const;
+  /// Has its share of the loaded rows.
   size_t get_size_bytes() const;
 
  private:
   struct Segment {
     Bounds values;
-    ChangeStep rows;
+    /// They may exceed `values`.
+    std::shared_ptr<const MarginRows> loaded_rows;
+    /// Since the start of the load.
+    ChangeStep changes;
     uint64_t row_count = 0;
+    size_t change_bytes = 0;
   };
 
   Bounds get_values() const;
   uint64_t count_rows() const;
+  bool is_full(const Limits& limits) const { return count_rows() > limits.max_row_count; }
   /// Returns how many values the margin should have ahead of a bound that has made this move.
   Int128 choose_lookahead(Bounds passed_values, const Limits& limits) const;
-  void copy_rows(const RowBlock& source, RowSign sign, Segment& segment) const;
+  /// Copies those of `rows` that belong to the segment.
+  void copy_rows(const RowBlock& source, std::span<const uint32_t> rows, RowSign sign,
+                 Segment& segment) const;
 
-  ColumnId column_id_;
+  Expression column_;
   std::vector<ColumnId> column_ids_;
   std::vector<Type> types_;
   /// Adjacent and ascending.
   std::deque<Segment> segments_;
-  /// Has the changes since the start of its load.
   std::optional<Segment> loading_segment_;
-  /// The running load no longer extends segments_.
-  bool is_load_abandoned_ = false;
-  /// The values that the bound has ever passed, and its first position.
-  Bounds visited_values_;
+  uint64_t load_id_ = 0;
   /// These are of the last load, or 0 before the first.
   double rows_per_value_ = 0;
   double loaded_value_count_ = 0;

@@ -32,9 +32,12 @@ class RetractableAccumulator {
   virtual void write_result(std::span<const uint32_t> groups, ByteWriter& writer) const = 0;
   /// Writes what retractions need too. `groups` are all groups.
   virtual void write_state(std::span<const uint32_t> groups, ByteWriter& writer) const = 0;
-  /// Adds such a state, whose group i + 1 is groups[i] here, in any order. Malformed input fails
-  /// `reader`.
-  virtual Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) = 0;
+  /// Adds or retracts such a state, whose group i + 1 is groups[i] here, in any order. The rows of
+  /// a retracted state must have been added. Malformed input fails `reader`.
+  virtual Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups,
+                                   RowSign sign) = 0;
+  /// True if a few more retractions may fail finish_update.
+  virtual bool needs_refresh() const { return false; }
   /// Of a sum: stores the rounded value of each of `groups`.
   virtual void estimate_values(std::span<const uint32_t> groups, std::span<double> values) const {
     std::unreachable();
@@ -54,11 +57,11 @@ std::unique_ptr<RetractableAccumulator> make_retractable_extreme(Type argument_t
 std::unique_ptr<RetractableAccumulator> make_retractable_distinct_count(Type argument_type,
                                                                         size_t memory_limit_bytes);
 
-/// Adds an untrusted `count` to `total`. Fails `reader` unless the result is a plausible row count.
-inline void merge_count(ByteReader& reader, int64_t count, int64_t& total) {
+/// Adds `sign` times an untrusted `count` to `total`. Fails `reader` unless both are plausible.
+inline void merge_count(ByteReader& reader, int64_t count, RowSign sign, int64_t& total) {
   constexpr int64_t kMaxRowCount = int64_t{1} << 60;
-  if (count < 0 || count > kMaxRowCount - total) return reader.mark_failed();
-  total += count;
+  if (count < 0 || count > kMaxRowCount - sign * total) return reader.mark_failed();
+  total += sign * count;
 }
 
 /// Calls `visit(size_t row, Int128 value)` for each of `rows`.

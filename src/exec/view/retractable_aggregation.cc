@@ -130,7 +130,7 @@ void RetractableAggregation::write_state(ByteWriter& writer) const {
   }
 }
 
-Result<void> RetractableAggregation::merge_state(ByteReader& reader) {
+Result<void> RetractableAggregation::merge_state(ByteReader& reader, RowSign sign) {
   const std::vector<uint32_t> groups = grouping_.merge_keys(reader);
   RETURN_IF_ERROR(check_reader(reader));
   RETURN_IF_ERROR(resize_groups());
@@ -139,7 +139,7 @@ Result<void> RetractableAggregation::merge_state(ByteReader& reader) {
     if (counts.is_constant() && counts.base == 0) return;
     totals.resize(row_counts_.size());
     for (size_t index = 0; index < groups.size(); ++index) {
-      merge_count(reader, counts.get_integer(index), totals[groups[index]]);
+      merge_count(reader, counts.get_integer(index), sign, totals[groups[index]]);
     }
   };
   merge_counts(row_counts_);
@@ -147,11 +147,17 @@ Result<void> RetractableAggregation::merge_state(ByteReader& reader) {
   for (AggregateState& aggregate : aggregates_) {
     merge_counts(aggregate.omitted_counts);
     if (aggregate.accumulator == nullptr) continue;
-    RETURN_IF_ERROR(aggregate.accumulator->merge_state(reader, groups));
+    RETURN_IF_ERROR(aggregate.accumulator->merge_state(reader, groups, sign));
   }
   if (!reader.is_at_end()) reader.mark_failed();
   RETURN_IF_ERROR(check_reader(reader));
   return check_size(get_size_bytes());
+}
+
+bool RetractableAggregation::needs_refresh() const {
+  return std::ranges::any_of(aggregates_, [](const AggregateState& aggregate) {
+    return aggregate.accumulator != nullptr && aggregate.accumulator->needs_refresh();
+  });
 }
 
 void RetractableAggregation::remove_empty_groups(std::vector<uint32_t>& groups) const {

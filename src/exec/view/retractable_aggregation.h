@@ -28,8 +28,11 @@ class RetractableAggregation {
   /// Requires that every retracted row has been added. It must precede the functions below.
   Result<void> finish_update();
   void write_state(ByteWriter& writer) const;
-  /// Adds the rest of `reader`: an untrusted state with the same group keys and aggregates.
-  Result<void> merge_state(ByteReader& reader);
+  /// Adds or retracts the rest of `reader`: an untrusted state with the same group keys and
+  /// aggregates. finish_update must follow a retraction.
+  Result<void> merge_state(ByteReader& reader, RowSign sign);
+  /// See RetractableAccumulator.
+  bool needs_refresh() const;
 
   /// A plan without keys always has its group.
   void remove_empty_groups(std::vector<uint32_t>& groups) const;

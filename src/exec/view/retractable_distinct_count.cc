@@ -64,7 +64,8 @@ class RetractableDistinctCount final : public RetractableAccumulator {
     }
   }
 
-  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) override {
+  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups,
+                           RowSign sign) override {
     const KeyEncoder::Translation translation = encoder_.read_interned(reader);
     const size_t row_count = reader.read_count();
     if (row_count == 0) return {};
@@ -86,7 +87,7 @@ class RetractableDistinctCount final : public RetractableAccumulator {
         return reader.mark_failed();
       }
       if (!translation.empty()) code = translation[code];
-      add_to_count(get_bit(groups[row], code), {groups[row], code}, count);
+      add_to_count(get_bit(groups[row], code), {groups[row], code}, sign * count);
     };
     for (size_t row = 0; row < row_count; ++row) {
       const std::string_view counts = reader.read_raw(code_count);

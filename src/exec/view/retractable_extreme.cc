@@ -40,7 +40,9 @@ class RetractableExtreme final : public RetractableAccumulator {
     for (const uint32_t number : changed_groups_) {
       Group& group = groups_[number];
       sort_candidates(group);
-      if (group.candidates.empty() && group.omitted_count != 0) {
+      if (!has_few_candidates(group)) continue;
+      needs_refresh_ = true;
+      if (group.candidates.empty()) {
         return make_error(ErrorCode::kUnavailable,
                           "a view has retracted every candidate for an extreme");
       }
@@ -62,11 +64,12 @@ class RetractableExtreme final : public RetractableAccumulator {
     }
   }
 
-  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) override {
+  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups,
+                           RowSign sign) override {
     for (const uint32_t number : groups) {
       Group& group = groups_[number];
       const auto omitted_count = static_cast<int64_t>(reader.read_varint());
-      merge_count(reader, omitted_count, group.omitted_count);
+      merge_count(reader, omitted_count, sign, group.omitted_count);
       // Below the higher threshold, one side has omitted values.
       if (omitted_count != 0) {
         group.threshold = std::max(group.threshold, read_candidate_value(reader));
@@ -76,7 +79,9 @@ class RetractableExtreme final : public RetractableAccumulator {
       for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
         group.candidates.push_back(
             {read_candidate_value(reader), static_cast<int64_t>(reader.read_varint())});
-        merge_count(reader, group.candidates.back().count, added_count);
+        int64_t& row_count = group.candidates.back().count;
+        merge_count(reader, row_count, 1, added_count);
+        if (!reader.has_failed()) row_count *= sign;
       }
       candidate_bytes_ += get_capacity_bytes(group.candidates);
       if (reader.has_failed()) break;
@@ -86,6 +91,7 @@ class RetractableExtreme final : public RetractableAccumulator {
         }
       }
       sort_candidates(group);
+      if (sign < 0 && has_few_candidates(group)) changed_groups_.push_back(number);
     }
     return {};
   }
@@ -104,6 +110,7 @@ class RetractableExtreme final : public RetractableAccumulator {
     }
   }
 
+  bool needs_refresh() const override { return needs_refresh_; }
   size_t get_size_bytes() const override { return get_capacity_bytes(groups_) + candidate_bytes_; }
 
  private:
@@ -136,9 +143,21 @@ class RetractableExtreme final : public RetractableAccumulator {
     return is_wide_ ? reader.read_fixed<Int128>() : reader.read_fixed<int64_t>();
   }
 
+  size_t get_candidate_limit() const {
+    return std::clamp(kSharedCandidateCount / groups_.size(), kMinCandidateLimit,
+                      kMaxCandidateLimit);
+  }
+
+  /// The watermark falls from a quarter of the greatest limit to one candidate, because the counts
+  /// of many groups with few candidates vary more.
+  bool has_few_candidates(const Group& group) const {
+    const size_t limit = get_candidate_limit();
+    return group.omitted_count != 0 &&
+           group.candidates.size() <= limit * limit / (4 * kMaxCandidateLimit);
+  }
+
   void sort_candidates(Group& group) {
-    const size_t candidate_limit =
-        std::clamp(kSharedCandidateCount / groups_.size(), kMinCandidateLimit, kMaxCandidateLimit);
+    const size_t candidate_limit = get_candidate_limit();
     std::vector<Candidate>& candidates = group.candidates;
     const auto middle = candidates.begin() + static_cast<ptrdiff_t>(group.sorted_count);
     std::ranges::sort(middle, candidates.end(), std::greater(), &Candidate::value);
@@ -170,6 +189,7 @@ class RetractableExtreme final : public RetractableAccumulator {
   std::vector<Group> groups_;
   std::vector<uint32_t> changed_groups_;
   size_t candidate_bytes_ = 0;
+  bool needs_refresh_ = false;
 };
 
 }  // namespace

@@ -26,13 +26,15 @@ class RetractableSum final : public RetractableAccumulator {
     return check_overflow(has_overflowed);
   }
 
-  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) override {
+  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups,
+                           RowSign sign) override {
     const Operand narrow_sums = read_integers(reader, groups.size());
     const bool has_wide_sums = reader.read_fixed<uint8_t>() != 0;
     bool has_overflowed = false;
     for (size_t index = 0; index < groups.size(); ++index) {
-      has_overflowed |= add_value(groups[index], has_wide_sums ? reader.read_fixed<Int128>()
-                                                               : narrow_sums.get_integer(index));
+      Int128 sum = has_wide_sums ? reader.read_fixed<Int128>() : narrow_sums.get_integer(index);
+      if (sign < 0) has_overflowed |= __builtin_sub_overflow(0, sum, &sum);
+      has_overflowed |= add_value(groups[index], sum);
       if (has_wide_sums) reader.read_fixed<int64_t>();
     }
     return check_overflow(has_overflowed);
@@ -115,12 +117,14 @@ class RetractableFloatSum final : public RetractableAccumulator {
     }
   }
 
-  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups) override {
+  Result<void> merge_state(ByteReader& reader, std::span<const uint32_t> groups,
+                           RowSign sign) override {
     for (const uint32_t group : groups) {
-      merge_count(reader, static_cast<int64_t>(reader.read_varint()), groups_[group].value_count);
+      merge_count(reader, static_cast<int64_t>(reader.read_varint()), sign,
+                  groups_[group].value_count);
       for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
         const auto partial = reader.read_fixed<double>();
-        std::isfinite(partial) ? add_value(groups_[group], partial) : reader.mark_failed();
+        std::isfinite(partial) ? add_value(groups_[group], sign * partial) : reader.mark_failed();
       }
     }
     return {};

@@ -5,7 +5,6 @@
 #include <memory>
 #include <optional>
 #include <span>
-#include <string_view>
 #include <vector>
 
 #include "exec/view/change_step.h"
@@ -23,7 +22,7 @@ struct ViewOptions {
 struct ViewLoad {
   /// Not 0.
   uint64_t id = 0;
-  /// It has a limit. Without sort keys, the load fails with kLimitExceeded if that omits a row.
+  /// It has sort keys and a limit.
   ScanPlan plan;
 };
 
@@ -32,6 +31,8 @@ struct ViewAnswer {
   std::optional<ColumnBatch> rows;
   /// If not 0, the scan may ask again after this load.
   uint64_t load_id = 0;
+  /// The scan may ask again after the next AggregateView::finish_margin_load.
+  bool needs_margin = false;
   /// A bound is so far from the view's that the scan needs another view.
   bool is_too_far = false;
 };
@@ -40,19 +41,18 @@ struct ViewAnswer {
 /// The plans of all calls must have equal keys. After an error, it is unusable. Not thread-safe.
 class View {
  public:
-  /// The view of an aggregation is empty until add_build_result. That of first rows needs no build.
+  /// Returns an AggregateView for an aggregation. The view of first rows needs no build.
   static std::unique_ptr<View> create_view(const ViewPlan& plan, const ViewOptions& options);
   virtual ~View() = default;
 
-  /// Adds an untrusted result of ViewBuilder for ViewPlan::make_build_plan. The results of all
-  /// tablets, at one snapshot, must precede the other calls.
-  virtual Result<void> add_build_result(std::string_view result) { std::unreachable(); }
   /// The steps are consecutive, and have ViewPlan::list_columns. They may lead back in time.
   virtual Result<void> apply_steps(std::span<const ChangeStep* const> steps) = 0;
   virtual Result<ViewAnswer> answer_scan(const ViewPlan& plan) = 0;
   /// Returns the loads that answer_scan has asked for. Call it before the next apply_steps.
   std::vector<ViewLoad> take_loads() { return std::exchange(loads_, {}); }
-  virtual Result<void> finish_load(uint64_t load_id, Result<ColumnBatch> rows) = 0;
+  virtual Result<void> finish_load(uint64_t load_id, Result<ColumnBatch> rows) {
+    std::unreachable();
+  }
 
   /// The rows that a scan would read instead, or 0 if they are unknown.
   virtual uint64_t get_covered_row_count() const { return 0; }

@@ -95,14 +95,6 @@ ScanPlan ViewPlan::make_state_plan() const {
   return plan;
 }
 
-ScanPlan ViewPlan::make_build_plan() const {
-  ScanPlan plan = entry_plan_.get_plan();
-  for (const MovingBound& bound : bounds_) {
-    prepend_conjunct(plan, *bound.conjunct);
-  }
-  return plan;
-}
-
 std::vector<Expression> ViewPlan::list_columns() const {
   std::vector<Expression> columns;
   for (const Node& node : plan_->nodes) {
@@ -114,15 +106,19 @@ std::vector<Expression> ViewPlan::list_columns() const {
   return columns;
 }
 
-// A constant must be valid for its type, and only the infinities of times are outside its range.
+// A constant must be within the range of its type.
 void restrict_to_values(ScanPlan& plan, const Expression& column, Bounds values) {
   const IntegerRange range = get_integer_range(column.type);
   const auto add_comparison = [&](ExpressionKind kind, int64_t value) {
     const auto constant = static_cast<int64_t>(std::clamp<Int128>(value, range.min, range.max));
     prepend_conjunct(plan, make_comparison(kind, column, constant));
   };
-  if (values.min >= range.min) add_comparison(kGreaterOrEqual, values.min);
-  if (values.max <= range.max) add_comparison(kLessOrEqual, values.max);
+  if (values.max != kMaxInt64) {
+    add_comparison(values.max < range.min ? kLess : kLessOrEqual, values.max);
+  }
+  if (values.min != kMinInt64 || values.max == kMaxInt64) {
+    add_comparison(values.min > range.max ? kGreater : kGreaterOrEqual, values.min);
+  }
 }
 
 }  // namespace nyala::exec

@@ -46,8 +46,6 @@ class ViewPlan {
   /// Returns what the view evaluates for a changed row. It has the other conjuncts as its filter.
   /// Its projections are the scan's, the slicing columns and the bounds' columns.
   ScanPlan make_state_plan() const;
-  /// Returns the aggregation of the rows within the bounds, with the view's group keys.
-  ScanPlan make_build_plan() const;
   /// Returns the kColumn expressions, with distinct columns.
   std::vector<Expression> list_columns() const;
 
@@ -61,7 +59,7 @@ class ViewPlan {
   std::string key_;
 };
 
-/// Restricts the filter of `plan` to a superset of the rows whose kInt64 `column` is in `values`.
+/// Restricts the filter of `plan` to the rows whose kInt64 `column` is in `values`.
 void restrict_to_values(ScanPlan& plan, const Expression& column, Bounds values);
 
 }  // namespace nyala::exec

@@ -170,6 +170,46 @@ TEST_F(ViewTest, loads_the_margin_of_a_steady_bound_ahead_of_it_in_bounded_memor
   EXPECT_LE(tester_->get_view_bytes(), early_bytes * 3 / 2);
 }
 
+TEST_F(ViewTest, advances_a_bound_between_scans_and_can_still_return_to_the_last_one) {
+  EXPECT_TRUE(is_hit(make_window(100)));
+  for (int64_t time = 100; time < 1000; time += 5) {
+    update_cell(time + 20, kAmount, time);
+    tester_->advance_bounds(std::array{time});
+    EXPECT_TRUE(time % 100 != 0 || is_hit(make_window(time - 3))) << time;
+  }
+  // The window has stopped, so the view stops once its margin is half full.
+  for (int64_t time = 1000; time < 2000; time += 5) tester_->advance_bounds(std::array{time});
+  EXPECT_TRUE(is_hit(make_window(897)));
+  EXPECT_EQ(1, tester_->awaited_load_count);
+}
+
+TEST_F(ViewTest, takes_the_part_of_an_offered_load_that_extends_its_margin) {
+  EXPECT_TRUE(is_hit(make_window(100)));
+  for (const exec::Bounds values : {exec::Bounds{500, 600}, {90, 130}, {120, 200}, {202, 300}}) {
+    tester_->offer_margin({get_column(kTime), values, values.min, /*is_rising=*/true, 1000});
+    update_cell(125, kAmount, values.min);
+    EXPECT_TRUE(is_hit(make_window(100)));
+  }
+  tester_->defers_loads = true;
+  EXPECT_TRUE(is_hit(make_window(201)));
+  EXPECT_TRUE(is_hit(make_window(90)));
+}
+
+TEST_F(ViewTest, catches_up_by_reading_only_the_changed_blocks) {
+  ScanPlan plan = make_window(300);
+  plan.aggregates.append_range(
+      std::vector<Aggregate>{{kMax, get_column(kAmount)}, {kCountDistinct, get_column(kAmount)}});
+  tester_->omits_steps = true;
+  EXPECT_TRUE(is_hit(plan));
+  for (size_t first_row = 0; first_row < 2800; first_row += 140) {
+    tester_->built_row_count = 0;
+    update_cells(first_row, first_row + 100, kAmount, static_cast<int64_t>(2800 - first_row));
+    EXPECT_LE(tester_->built_row_count, 4 * (1 + kRowCount / 20));
+    EXPECT_TRUE(is_hit(plan));
+  }
+  EXPECT_EQ(1, tester_->build_count);
+}
+
 TEST_F(ViewTest, follows_a_bound_that_every_block_overlaps) {
   for (int64_t row = 0; row < kRowCount; ++row) table_.rows[row][kTime] = row * 1001 % kRowCount;
   restart_tester({32 << 20, 1});
@@ -201,6 +241,7 @@ TEST_F(ViewTest, retracts_the_extremes_of_several_servers_until_no_candidate_is_
     restart_tester({32 << 20, 64}, seed);
     for (size_t row_count = 15; row_count < 256; row_count += 16) {
       EXPECT_TRUE(is_hit(plan));
+      EXPECT_EQ(row_count - 15 > 192, tester_->get_aggregate_view().needs_refresh()) << row_count;
       update_cells(0, row_count, kTime, {});
       update_cells(kRowCount - row_count, kRowCount, kTime, int64_t{1000});
     }
@@ -323,7 +364,7 @@ TEST_F(ViewTest, rejects_or_accepts_mutated_states_and_changes_without_a_crash) 
   exec::DirectoryList directories;
   directories.push_back(std::make_unique<TableDirectory>(table_, layout, 0, 1));
   exec::ViewBuilder builder(
-      check_ok(compile_scan_plan(view_plan->make_build_plan(), table_.schema)),
+      check_ok(compile_scan_plan(exec::AggregateView(*view_plan, {}).start_build(), table_.schema)),
       std::move(directories), 1 << 20);
   ASSERT_TRUE(check_ok(exec::ViewBuilder::Worker(builder).run_step(100)));
   const std::vector<Expression> columns = view_plan->list_columns();
@@ -339,12 +380,14 @@ TEST_F(ViewTest, rejects_or_accepts_mutated_states_and_changes_without_a_crash) 
   Random random(1);
   int error_count = 0;
   for (int round = 0; round < 3000; ++round) {
-    const auto view = exec::View::create_view(*view_plan, {4 << 20});
+    const auto view = std::make_unique<exec::AggregateView>(*view_plan, exec::ViewOptions{4 << 20});
     const auto step = exec::decode_change_step(
         std::array{SharedBytes(round % 2 == 0 ? mutate_bytes(changes, random) : changes)}, columns);
     const std::string state = builder.encode_result();
     const bool is_accepted =
-        step && view->add_build_result(round % 2 == 0 ? state : mutate_bytes(state, random)) &&
+        step &&
+        view->add_build_result(round % 2 == 0 ? state : mutate_bytes(state, random),
+                               /*is_reversed=*/round % 8 == 1) &&
         view->apply_steps(std::array{&*step}) && view->answer_scan(*view_plan);
     error_count += is_accepted ? 0 : 1;
   }

@@ -188,7 +188,7 @@ class ChangeReader {
   Result<void> read_rowset(Rowset& rowset) {
     lock_.assert_held(state_.mutex);
     if (rowset.created_at > timestamps_[1] || rowset.retired_at <= timestamps_[0] ||
-        !may_have_changes(rowset)) {
+        (!rowset.is_loaded() && !may_have_changes(rowset, 0))) {
       return {};
     }
     RowsetPins pins;
@@ -205,7 +205,8 @@ class ChangeReader {
   }
 
   /// Requires a pinned rowset.
-  Result<void> read_block(Rowset& rowset, size_t index) {
+  Result<void> read_block(Rowset& rowset, uint32_t index) {
+    if (!may_have_changes(rowset, index)) return {};
     Block& block = *rowset.blocks[index];
     contained_rows_.reset();
     if (rowset.is_inherited) {
@@ -220,11 +221,11 @@ class ChangeReader {
   /// Nothing if the row does not exist.
   using RowVersion = std::optional<std::span<const ValueView>>;
 
-  bool may_have_changes(Rowset& rowset) const {
-    if (rowset.is_loaded()) return true;
-    // Such a rowset has one version for all blocks.
+  /// Writes to other columns do not count. A rowset that is not loaded has one version for all
+  /// blocks.
+  bool may_have_changes(Rowset& rowset, uint32_t block_index) const {
     BlockVersion version;
-    rowset.statistics.read_versions({0, 0, 1}, columns_, {&version, 1});
+    rowset.statistics.read_versions({0, block_index, block_index + 1}, columns_, {&version, 1});
     return version.changed_at > timestamps_[0];
   }
 
@@ -250,6 +251,7 @@ class ChangeReader {
                              [&](size_t row) { return block.has_saved_write(row); }))) {
       return false;
     }
+    RETURN_IF_ERROR(count_written_rows(versions_.get_rows().size()));
     RETURN_IF_ERROR(add_cost(versions_.get_cost()));
     RETURN_IF_ERROR(
         check_size(2 * versions_.get_rows().size() * columns_.size() * sizeof(ValueView)));
@@ -276,6 +278,7 @@ class ChangeReader {
       std::vector<uint16_t> rows = reverts->get_rows();
       std::erase_if(rows, [&](uint16_t row) { return row >= row_counts[0]; });
       for (size_t row = row_counts[0]; row < row_counts[1]; ++row) rows.push_back(row);
+      RETURN_IF_ERROR(count_written_rows(rows.size()));
       RETURN_IF_ERROR(add_cost(rows.size() + row_counts[1] / kRecordsPerCost));
       RETURN_IF_ERROR(
           check_size((row_counts[0] + row_counts[1]) * columns_.size() * sizeof(int64_t)));
@@ -328,6 +331,14 @@ class ChangeReader {
     if (size_bytes <= changes_.max_bytes) return {};
     return make_error(ErrorCode::kLimitExceeded, "read_changes: size_bytes={} exceeds max_bytes={}",
                       size_bytes, changes_.max_bytes);
+  }
+
+  Result<void> count_written_rows(size_t row_count) {
+    changes_.written_row_count += row_count;
+    if (changes_.written_row_count <= changes_.max_row_count) return {};
+    return make_error(ErrorCode::kLimitExceeded,
+                      "read_changes: written_row_count={} exceeds max_row_count={}",
+                      changes_.written_row_count, changes_.max_row_count);
   }
 
   Result<void> add_cost(uint64_t cost) {

@@ -10,7 +10,7 @@
 #include "common/data/type_categories.h"
 #include "exec/block_scan.h"
 #include "exec/scan_merger.h"
-#include "exec/view/view.h"
+#include "exec/view/aggregate_view.h"
 #include "exec/view/view_builder.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_scan.h"
@@ -64,7 +64,7 @@ class AggregationChecker {
       cached_row_count += scan.get_counters().cached_row_count;
 
       MaintainedView& view = views_[shape];
-      if (!update_view(view, store, schema, timestamp)) {
+      if (!update_view(view, store, snapshot, timestamp, between_steps)) {
         view = {exec::ViewPlan::create_plan(get_scan_plan(*plan), /*allows_slicing=*/true),
                 schema.version, timestamp};
         if (!exec::is_viewable_plan(get_scan_plan(*plan)) ||
@@ -90,29 +90,41 @@ class AggregationChecker {
     std::shared_ptr<const exec::ViewPlan> plan;
     uint32_t schema_version = 0;
     Timestamp timestamp;
-    std::shared_ptr<exec::View> view;
+    std::shared_ptr<exec::AggregateView> view;
   };
 
+  /// With `origin`, the build is differential.
   static Result<void> build_view(MaintainedView& view, const TabletSnapshot& snapshot,
-                                 const std::function<void()>& between_steps) {
+                                 const std::function<void()>& between_steps,
+                                 std::unique_ptr<BlockDirectory> origin = nullptr) {
     constexpr size_t kLimitBytes = size_t{16} << 20;
     exec::DirectoryList directories;
+    exec::DirectoryList earlier_directories;
     directories.push_back(snapshot.open_directory({}));
+    const bool is_reversed =
+        origin && directories[0] && origin->get_timestamp() > directories[0]->get_timestamp();
+    if (origin != nullptr) {
+      earlier_directories.push_back(std::move(origin));
+      if (is_reversed) std::swap(directories, earlier_directories);
+    } else {
+      view.view = std::make_shared<exec::AggregateView>(*view.plan, exec::ViewOptions{kLimitBytes});
+    }
     exec::ViewBuilder builder(
-        check_ok(compile_scan_plan(view.plan->make_build_plan(), snapshot.get_schema())),
-        std::move(directories), kLimitBytes);
+        check_ok(compile_scan_plan(view.view->start_build(), snapshot.get_schema())),
+        std::move(directories), kLimitBytes, std::move(earlier_directories));
     exec::ViewBuilder::Worker worker(builder);
     for (bool is_finished = false; !is_finished;) {
       between_steps();
       ASSIGN_OR_RETURN(is_finished, worker.run_step(16));
     }
-    view.view = exec::View::create_view(*view.plan, {kLimitBytes});
-    return view.view->add_build_result(builder.encode_result());
+    RETURN_IF_ERROR(view.view->add_build_result(builder.encode_result(), is_reversed));
+    return view.view->finish_build();
   }
 
   /// Returns false if the view must be built again.
-  bool update_view(MaintainedView& view, TabletStore& store, const Schema& schema,
-                   Timestamp timestamp) {
+  bool update_view(MaintainedView& view, TabletStore& store, const TabletSnapshot& snapshot,
+                   Timestamp timestamp, const std::function<void()>& between_steps) {
+    const Schema& schema = snapshot.get_schema();
     if (view.view == nullptr || view.schema_version != schema.version || random_.draw_bool(0.05)) {
       return false;
     }
@@ -124,6 +136,11 @@ class AggregationChecker {
       changes.removed_rows.columns.emplace_back(column.type);
     }
     const Timestamp origin = std::exchange(view.timestamp, timestamp);
+    if (random_.draw_bool(0.3)) {
+      auto directory = store.open_directory(schema.version, origin);
+      return directory && *directory &&
+             build_view(view, snapshot, between_steps, *std::move(directory));
+    }
     if (!store.read_changes(schema.version, origin, timestamp, changes)) return false;
     corrected_row_count += changes.added_rows.row_count + changes.removed_rows.row_count;
     std::string part;

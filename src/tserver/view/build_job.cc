@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kStepBlockCount = 16;
 /// Another worker costs a copy of the state and its merge.
 constexpr uint64_t kMinWorkerRowCount = 1 << 20;
+/// A differential build may read this many rows more than a plain one, which costs another call.
+constexpr uint64_t kMaxExcessRowCount = 1 << 20;
 
 class BuildJob final : public ReadJob {
  public:
@@ -28,6 +30,9 @@ class BuildJob final : public ReadJob {
   std::string_view get_encoded_plan() const override { return request_.scan.plan.get_view(); }
   Result<std::unique_ptr<ReadWorker>> prepare_job() override;
   Result<std::string> encode_response() override;
+
+  /// Returns no directory for a plain build.
+  Result<exec::DirectoryList> open_earlier_directories() const;
 
   const BuildViewRequest request_;
   std::optional<exec::ViewBuilder> builder_;
@@ -66,9 +71,16 @@ Result<std::unique_ptr<ReadWorker>> BuildJob::prepare_job() {
   for (const ReadTarget& target : get_input().targets) {
     directories.push_back(target.snapshot->open_directory({}));
   }
+  ASSIGN_OR_RETURN(exec::DirectoryList earlier_directories, open_earlier_directories());
   builder_.emplace(std::move(compiled_plan), std::move(directories),
-                   std::min<size_t>(request_.max_state_bytes, resources.get_max_state_bytes()));
-  resources.metrics.view_builds.Increment();
+                   std::min<size_t>(request_.max_state_bytes, resources.get_max_state_bytes()),
+                   std::move(earlier_directories));
+  if (builder_->get_row_count() > builder_->get_covered_row_count() + kMaxExcessRowCount) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "a differential build has row_count={}, and a plain one {}",
+                      builder_->get_row_count(), builder_->get_covered_row_count());
+  }
+  if (!request_.earlier_timestamp) resources.metrics.view_builds.Increment();
   add_counters({.scanned_row_count = builder_->get_row_count()});
   const size_t worker_count = resources.environment.should_inject_fault("tserver.small_morsels")
                                   ? 2
@@ -76,6 +88,21 @@ Result<std::unique_ptr<ReadWorker>> BuildJob::prepare_job() {
                                                      count_available_threads() + 1);
   for (size_t count = 1; count < worker_count; ++count) add_worker(std::make_unique<Worker>(*this));
   return std::make_unique<Worker>(*this);
+}
+
+Result<exec::DirectoryList> BuildJob::open_earlier_directories() const {
+  exec::DirectoryList directories;
+  if (!request_.earlier_timestamp) return directories;
+  for (const ReadTarget& target : get_input().targets) {
+    if (target.is_empty) {
+      directories.push_back(target.snapshot->open_directory({}));
+      continue;
+    }
+    ASSIGN_OR_RETURN(directories.emplace_back(),
+                     target.store->open_directory(target.snapshot->get_schema().version,
+                                                  request_.earlier_timestamp));
+  }
+  return directories;
 }
 
 Result<std::string> BuildJob::encode_response() {

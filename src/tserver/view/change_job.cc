@@ -7,8 +7,8 @@
 namespace nyala {
 namespace {
 
-/// Beyond these, building the views again costs about as much as their changes. The cost allows
-/// for the pages that the first writes after a start or a leader's move find absent.
+/// Beyond these, differential builds are cheaper than the changes. The cost allows for the pages
+/// that the first writes after a start or a leader's move find absent.
 constexpr uint64_t kMaxRowCount = 256 << 10;
 constexpr uint64_t kMaxCost = 16 << 20;
 constexpr size_t kMaxChangeBytes = 32 << 20;
@@ -40,6 +40,7 @@ class ChangeJob final : public ReadJob {
   const ReadChangesRequest request_;
   const std::vector<uint64_t> recovery_epochs_;
   RowChanges changes_;
+  bool omits_rows_ = false;
   size_t next_target_index_ = 0;
   /// For the targets that changes_ omits.
   std::vector<TabletError> errors_;
@@ -74,16 +75,17 @@ Result<bool> ChangeJob::read_next_target() {
   if (!std::ranges::contains(errors_, target.tablet_id, &TabletError::tablet_id)) {
     if (Result<void> result = read_target(target); !result) {
       const ErrorCode code = result.error().code;
-      if (code != ErrorCode::kSnapshotTooOld && code != ErrorCode::kSchemaMismatch &&
-          code != ErrorCode::kReplicaLagging) {
-        // The client gives up its views. A scan then finds and reports any damage.
-        return make_error(ErrorCode::kLimitExceeded, "cannot read the changes of tablet {}: {}",
-                          target.tablet_id, result.error());
+      if (code == ErrorCode::kInvalidArgument) return std::unexpected(result.error());
+      if (code == ErrorCode::kSnapshotTooOld || code == ErrorCode::kSchemaMismatch ||
+          code == ErrorCode::kReplicaLagging) {
+        // changes_ may have some of its rows.
+        errors_.push_back(make_tablet_error(target.tablet_id, std::move(result).error()));
+        changes_ = {};
+        next_target_index_ = 0;
+      } else {
+        // The differential builds then find and report any damage.
+        omits_rows_ = true;
       }
-      // changes_ may have some of its rows.
-      errors_.push_back(make_tablet_error(target.tablet_id, std::move(result).error()));
-      changes_ = {};
-      next_target_index_ = 0;
     }
   }
   return next_target_index_ == targets.size();
@@ -91,31 +93,29 @@ Result<bool> ChangeJob::read_next_target() {
 
 Result<void> ChangeJob::read_target(const ReadTarget& target) {
   const uint32_t version = request_.scan.schema_version;
-  if (target.is_empty || changes_.max_cost == 0 || version < target.min_request_version) {
+  const bool is_skipped = target.is_empty || omits_rows_;
+  if (is_skipped || changes_.max_cost == 0 || version < target.min_request_version) {
     const std::shared_ptr<const Schema> schema = target.store->get_schema();
     RETURN_IF_ERROR(check_schema_version(target, schema->version, version));
     if (changes_.max_cost == 0) RETURN_IF_ERROR(add_columns(*schema));
   }
-  if (target.is_empty) return {};
+  if (is_skipped) return {};
   // One tablet's read cannot be interrupted.
   changes_.max_cost = std::min(kMaxCost, changes_.cost + kMaxRowCount);
   std::pair timestamps(request_.earlier_timestamp, get_input().snapshot);
   if (request_.is_reversed) std::swap(timestamps.first, timestamps.second);
-  const Result<void> result =
+  Result<void> result =
       target.store->read_changes(version, timestamps.first, timestamps.second, changes_);
   if (!result && result.error().code == ErrorCode::kSchemaMismatch) {
     RETURN_IF_ERROR(check_schema_version(target, target.store->get_schema()->version, version));
-  }
-  if (std::max(changes_.added_rows.row_count, changes_.removed_rows.row_count) > kMaxRowCount) {
-    return make_error(ErrorCode::kLimitExceeded, "the changes exceed max_row_count={}",
-                      kMaxRowCount);
   }
   return result;
 }
 
 Result<void> ChangeJob::add_columns(const Schema& schema) {
   changes_ = {.max_cost = kMaxCost,
-              .max_bytes = std::min(kMaxChangeBytes, get_resources().get_max_state_bytes())};
+              .max_bytes = std::min(kMaxChangeBytes, get_resources().get_max_state_bytes()),
+              .max_row_count = std::min(kMaxRowCount, request_.max_row_count)};
   for (const ColumnId id : request_.columns) {
     const ColumnSchema* column = schema.find_column(id);
     if (column == nullptr || std::ranges::contains(changes_.columns, id)) {
@@ -145,7 +145,7 @@ Result<std::string> ChangeJob::encode_response() {
   ByteWriter writer(result);
   writer.write_varint(epoch_sum);
   writer.write_varint(changes_.cost);
-  exec::write_changed_rows(writer, changes_.added_rows, changes_.removed_rows);
+  if (!omits_rows_) exec::write_changed_rows(writer, changes_.added_rows, changes_.removed_rows);
   response.partial_result = SharedBytes(std::move(result));
   add_counters(
       {.corrected_row_count = changes_.added_rows.row_count + changes_.removed_rows.row_count});

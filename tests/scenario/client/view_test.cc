@@ -51,6 +51,11 @@ class ViewTest : public ViewMetricsOwner, public ClientTest {
   uint64_t get_hit_count() const { return client_->get_statistics().view_hit_count; }
   uint64_t get_build_count() const { return client_->get_statistics().view_build_count; }
 
+  uint64_t get_count(ViewCounter counter) const { return metrics_.get_count(counter); }
+  uint64_t count_load_waits() const {
+    return std::ranges::fold_left(metrics_.load_waits.counts, uint64_t{0}, std::plus());
+  }
+
   /// Returns the number of scans before the first hit, up to 200.
   int count_misses(const Totals& expected, int64_t min_key = 0) {
     const uint64_t hit_count = get_hit_count();
@@ -94,8 +99,8 @@ TEST_F(ViewTest, reads_only_the_changed_rows_of_a_repeated_aggregate) {
     EXPECT_EQ(get_totals(result), Totals(1000 + round, 1000 + round * (round + 11) / 2));
   }
   EXPECT_EQ(get_hit_count(), 11);
-  EXPECT_EQ(metrics_.get_count(ViewCounter::kHits), 11);
-  EXPECT_EQ(metrics_.get_count(ViewCounter::kMisses), 4);
+  EXPECT_EQ(get_count(ViewCounter::kHits), 11);
+  EXPECT_EQ(get_count(ViewCounter::kMisses), 4);
   EXPECT_EQ(sum_metric("nyala_scanned_rows_total"), scanned_row_count);
   EXPECT_EQ(sum_metric("nyala_scan_cache_corrected_rows_total"), 2 * 105 - 10);
 }
@@ -181,6 +186,118 @@ TEST_F(ViewTest, follows_a_moving_bound_and_gives_a_distant_window_another_view)
     EXPECT_EQ(count_misses({798 - step, 798 - step}, 202 + step), 0);
   }
   EXPECT_EQ(get_build_count(), 2);
+}
+
+TEST_F(ViewTest, rare_scans_of_a_steadily_moving_window_wait_for_no_load) {
+  start_filled_cluster();
+  increment_rows(1000, 20'000);
+  MonotonicTime start_time = get_time();
+  const auto check_window = [&] {
+    const int64_t key = (get_time() - start_time) / 25ms;
+    increment_rows(key, key + 1);
+    EXPECT_EQ(read_totals(key), Totals(20'000 - key, 20'001 - key));
+  };
+  Random random(1);
+  for (int round = 0; round < 40; ++round) {
+    get_simulation().run_for(round < 4 ? 2s : 2s + 1ms * random.draw_below(8000));
+    check_window();
+    if (round != 20) continue;
+    // The window pauses.
+    get_simulation().run_for(30s);
+    start_time += 30s;
+  }
+  EXPECT_EQ(get_hit_count(), 36);
+  EXPECT_EQ(get_build_count(), 1);
+  EXPECT_EQ(count_load_waits(), 0);
+}
+
+TEST_F(ViewTest, views_with_one_window_share_the_loads_of_their_margins) {
+  start_filled_cluster();
+  increment_rows(1000, 5000);
+  const MonotonicTime start_time = get_time();
+  const auto count_loads = [&](int64_t plan_count) {
+    const uint64_t initial_count = get_count(ViewCounter::kMarginLoads);
+    for (int64_t index = 0; index < 400; ++index) {
+      const int64_t key = (get_time() - start_time) / 25ms;
+      ScanPlan plan = make_totals_plan(key);
+      plan.aggregates.resize(2 + index % plan_count,
+                             {AggregateKind::kMax, get_column(kCountColumn)});
+      EXPECT_EQ(get_totals(check_ok(collect_rows(plan))), Totals(5000 - key, 5000 - key));
+      get_simulation().run_for(50ms);
+    }
+    return get_count(ViewCounter::kMarginLoads) - initial_count;
+  };
+  const uint64_t single_count = count_loads(1);
+  count_loads(10);
+  EXPECT_LE(count_loads(10), single_count);
+  EXPECT_EQ(get_build_count(), 10);
+}
+
+TEST_F(ViewTest, refreshes_the_candidates_of_an_extreme_while_it_still_answers) {
+  start_filled_cluster();
+  increment_rows(1000, 3000);
+  const auto check_minimum = [&](int64_t key) {
+    ScanPlan plan = make_totals_plan(key);
+    plan.aggregates = {{AggregateKind::kMin, get_column(kKeyColumn)}};
+    EXPECT_EQ(check_ok(collect_rows(plan)).batches.at(0).columns[0].get_int64(0), key);
+    get_simulation().run_for(50ms);
+  };
+  for (int64_t key = 0; key < 20; ++key) check_minimum(key);
+  const uint64_t hit_count = get_hit_count();
+  const uint64_t wait_count = count_load_waits();
+  for (int64_t key = 20; key < 1020; ++key) check_minimum(key);
+  EXPECT_EQ(get_hit_count() - hit_count, 1000);
+  EXPECT_EQ(count_load_waits(), wait_count);
+  EXPECT_GE(get_count(ViewCounter::kRefreshes), 4);
+  EXPECT_LE(metrics_.view_count, 2);
+}
+
+TEST_F(ViewTest, catches_up_with_steps_that_have_too_many_rows) {
+  client_options_.views.max_step_row_count = 8;
+  start_filled_cluster();
+  const auto read_first_count = [&] {
+    const ScanResult result =
+        check_ok(collect_rows({.projections = {get_column(kCountColumn), get_column(kKeyColumn)},
+                               .sort_keys = {{0, true}, {1}},
+                               .limit = 1}));
+    return result.batches.at(0).columns[0].get_int64(0);
+  };
+  count_misses({1000, 1000});
+  for (int round = 0; round < 5; ++round) read_first_count();
+  for (int64_t round = 1; round <= 6; ++round) {
+    const uint64_t hit_count = get_hit_count();
+    const Snapshot snapshot = get_latest_snapshot();
+    increment_rows(0, 500);
+    EXPECT_EQ(read_totals(round), Totals(1000 - round, 1000 - round + (500 - round) * round));
+    EXPECT_EQ(read_first_count(), 1 + round);
+    EXPECT_EQ(get_hit_count() - hit_count, 2);
+    // This round leads back, so a later one may overtake it during the catch-up.
+    EXPECT_EQ(read_totals(round, {.snapshot = snapshot}),
+              Totals(1000 - round, 500 + (500 - round) * round));
+    if (round % 2 == 0) get_simulation().run_for(2s);
+  }
+  EXPECT_GE(get_count(ViewCounter::kGaps), 12);
+  EXPECT_EQ(get_count(ViewCounter::kFailedCatchUps), 0);
+  EXPECT_EQ(get_build_count(), 2);
+}
+
+TEST_F(ViewTest, keeps_its_view_while_all_servers_are_down_and_their_pages_are_then_absent) {
+  cluster_options_.tserver.storage.block_cache_bytes = 1;
+  cluster_options_.tserver.maintenance.max_unflushed_age = 1s;
+  start_filled_cluster(make_count_table(1));
+  increment_rows(1000, 20'000);
+  count_misses({20'000, 20'000});
+  get_simulation().run_for(5s);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+  get_simulation().run_for(25s);
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  // One row of each block.
+  std::vector<WriteBatch> batches;
+  for (int64_t key = 0; key < 20'000; key += 50) batches.push_back(make_increments(key, key + 1));
+  write_batches(batches);
+  EXPECT_EQ(count_misses({20'000, 20'400}), 0);
+  EXPECT_GT(get_count(ViewCounter::kFailedRounds), 0);
+  EXPECT_EQ(get_build_count(), 1);
 }
 
 TEST_F(ViewTest, serves_an_earlier_snapshot_only_if_it_is_recent) {
@@ -287,8 +404,8 @@ TEST_F(ViewTest, builds_its_view_again_after_a_truncation_or_a_split) {
   change_table(make_truncation());
   increment_rows(0, 10);
   EXPECT_LE(count_misses({10, 10}), 2);
-  EXPECT_EQ(metrics_.get_count(ViewCounter::kTableFeedEnds), 1);
-  EXPECT_EQ(metrics_.get_count(ViewCounter::kFeedDrops), 1);
+  EXPECT_EQ(get_count(ViewCounter::kTableFeedEnds), 1);
+  EXPECT_EQ(get_count(ViewCounter::kFeedDrops), 1);
   check_ok(run_operation<void>(
       [&](auto on_done) { client_->set_tablet_count(table_->name, 16, std::move(on_done)); }));
   for (int64_t round = 1; round <= 100; ++round) {

@@ -36,12 +36,11 @@ TEST_F(ViewRequestTest, rejects_invalid_requests_for_changes) {
     modify_request(request);
     return find_error(kReadChangesMethod, request);
   };
-  // This code stands for every failure to read the changes that no retry would avoid.
   EXPECT_EQ(find_error_after([](auto& request) { request.columns.push_back(kKeyColumn); }),
-            ErrorCode::kLimitExceeded);
+            ErrorCode::kInvalidArgument);
   for (const ColumnId id : {ColumnId{0}, ColumnId{4}, ColumnId{UINT32_MAX}}) {
     EXPECT_EQ(find_error_after([&](auto& request) { request.columns = {id}; }),
-              ErrorCode::kLimitExceeded);
+              ErrorCode::kInvalidArgument);
   }
   EXPECT_EQ(find_error_after([](auto& request) { request.columns.resize(kMaxColumnCount + 1); }),
             ErrorCode::kCorruption);
@@ -60,6 +59,24 @@ TEST_F(ViewRequestTest, rejects_invalid_requests_for_changes) {
   EXPECT_EQ(find_error_after([](auto& request) { request.is_reversed = true; }), std::nullopt);
 }
 
+TEST_F(ViewRequestTest, omits_the_changes_of_too_many_rows_but_still_covers_its_tablets) {
+  const auto has_rows = [&](uint64_t max_row_count) {
+    const ReadChangesRequest request{.scan = make_scan({}, later_timestamp_),
+                                     .earlier_timestamp = earlier_timestamp_,
+                                     .columns = {kKeyColumn},
+                                     .max_row_count = max_row_count};
+    const auto response =
+        check_ok(run_call<ScanResponse>(find_leader(), kReadChangesMethod, request));
+    EXPECT_EQ(response.covered_tablets, request.scan.tablets);
+    ByteReader reader(response.partial_result.get_view());
+    reader.read_varint();
+    reader.read_varint();
+    return !reader.is_at_end();
+  };
+  EXPECT_TRUE(has_rows(200));
+  EXPECT_FALSE(has_rows(99));
+}
+
 TEST_F(ViewRequestTest, rejects_invalid_requests_for_a_build) {
   const auto find_build_error = [&](const ScanPlan& plan, uint64_t max_state_bytes = 16 << 20) {
     return find_error(kBuildViewMethod,
@@ -74,6 +91,13 @@ TEST_F(ViewRequestTest, rejects_invalid_requests_for_a_build) {
             ErrorCode::kInvalidArgument);
   EXPECT_EQ(find_build_error(make_totals_plan(), /*max_state_bytes=*/0), ErrorCode::kLimitExceeded);
   EXPECT_EQ(find_build_error(make_totals_plan()), std::nullopt);
+  for (const auto& [timestamp, expected] :
+       {std::pair{earlier_timestamp_, std::optional<ErrorCode>()},
+        {later_timestamp_ + 1, ErrorCode::kCorruption}}) {
+    const BuildViewRequest request{make_scan(make_totals_plan(), later_timestamp_), 1 << 20,
+                                   timestamp};
+    EXPECT_EQ(find_error(kBuildViewMethod, request), expected);
+  }
 }
 
 }  // namespace

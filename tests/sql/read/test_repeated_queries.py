@@ -184,7 +184,7 @@ def test_views_follow_ddl(dashboard, statements):
     dashboard.apply_statements(*WRITES[:3])
 
 
-def test_view_is_built_again_after_a_commit_with_too_many_rows(cluster, session):
+def test_view_catches_up_with_a_commit_with_too_many_rows(cluster, session):
     session.execute("CREATE TABLE events (id int PRIMARY KEY) WITH (tablets = 1)")
     for row_count in (100, 300_000):
         session.execute(
@@ -193,7 +193,11 @@ def test_view_is_built_again_after_a_commit_with_too_many_rows(cluster, session)
         initial_build_count = sum_server_counter(cluster, "nyala_view_builds_total")
         for _ in range(200):
             assert fetch_rows(session, "SELECT count(*) FROM events") == [(row_count,)]
-        assert sum_server_counter(cluster, "nyala_view_builds_total") > initial_build_count
+        build_count = sum_server_counter(cluster, "nyala_view_builds_total") - initial_build_count
+        assert build_count == (1 if row_count == 100 else 0)
+    scanned_row_count = sum_server_counter(cluster, "nyala_scanned_rows_total")
+    assert fetch_rows(session, "SELECT count(*) FROM events") == [(300_000,)]
+    assert sum_server_counter(cluster, "nyala_scanned_rows_total") == scanned_row_count
 
 
 def test_views_follow_a_split(dashboard):
