@@ -89,6 +89,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Pushdown that may fail](design/pushdown-fallback.md)
 - [Private libraries for the Python module](design/python-library-isolation.md)
 - [The CPU time of a query, and its isolation](design/query-capacity.md)
+- [The query history](design/query-history.md)
 - [The operators of distributed queries](design/query-operators.md)
 - [Stages of distributed queries](design/query-stages.md)
 - [CREATE TABLE AS and materialized views](design/query-tables.md)

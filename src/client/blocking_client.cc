@@ -52,6 +52,7 @@ class BlockingClient::Impl {
 
   const ConnectOptions& get_options() const { return options_; }
   Client& get_client() { return client_; }
+  WorkAccount& get_work_account() { return get_context().servers.get_work_account(); }
   bool is_inherited() const { return getpid() != process_id_; }
 
   bool run_loop(const std::function<bool()>& is_done, bool is_interruptible) {
@@ -207,6 +208,8 @@ Result<void> BlockingClient::acknowledge_change_batch(TableHandle table, std::st
 }
 
 const ConnectOptions& BlockingClient::get_options() const { return impl_->get_options(); }
+
+WorkAccount& BlockingClient::get_work_account() { return impl_->get_work_account(); }
 
 Client& BlockingClient::get_async_client() { return impl_->get_client(); }
 

@@ -12,6 +12,8 @@
 
 namespace nyala {
 
+struct WorkAccount;
+
 struct ConnectOptions {
   ClientOptions client;
   /// See RealEnvironmentOptions::credentials_directory.
@@ -90,6 +92,8 @@ class BlockingClient {
                                         std::vector<TableHandle> related_tables = {});
 
   const ConnectOptions& get_options() const;
+  /// See work_account.h.
+  WorkAccount& get_work_account();
   /// For asynchronous calls, which make progress during any blocking call.
   Client& get_async_client();
   /// Runs the loop until `is_done`, and returns false if it was interrupted first.

@@ -15,6 +15,7 @@
 #include "common/data/column_batch.h"
 #include "common/data/row_change.h"
 #include "exec/scan_plan.h"
+#include "protocol/request_origin.h"
 
 namespace nyala {
 
@@ -88,6 +89,8 @@ struct ScanOptions {
   bool expects_large_result = false;
   /// If false, the client's views neither answer the scan nor count it.
   bool allows_views = true;
+  /// For a client that runs the scans of several SQL sessions. See also WorkAccount.
+  std::optional<RequestOrigin> origin;
 };
 
 /// Where the time of a scan went. A row stream reports only snapshot_choice.
@@ -115,12 +118,22 @@ struct ScanMetadata {
   void add_metadata(const auto& other) {
     announced_key_bits |= other.announced_key_bits;
     catalog_commit_time = std::max(catalog_commit_time, other.catalog_commit_time);
+    if constexpr (requires { other.attributed_cpu_time; }) {
+      cpu_time += other.attributed_cpu_time.value_or(Duration());
+    } else if constexpr (requires { other.cpu_time; }) {
+      cpu_time += other.cpu_time;
+    }
   }
+
+  /// Call it before `scan_count` scans that have shared their requests get a copy each.
+  void share_cpu_time(size_t scan_count) { cpu_time /= std::max<Duration::rep>(scan_count, 1); }
 
   /// See ScanResult.
   uint64_t announced_key_bits = 0;
   /// See ClientStatistics.
   Timestamp catalog_commit_time;
+  /// The sum over the servers, if the scan has an origin.
+  Duration cpu_time{};
 };
 
 /// A stream of the final rows of a plan, at one snapshot. Rows are in any order unless the plan

@@ -11,6 +11,7 @@
 #include "master/catalog/producer_service.h"
 #include "master/catalog/table_service.h"
 #include "master/console/console.h"
+#include "master/console/history_store.h"
 #include "master/gateway/ddl_queue.h"
 #include "master/membership/master_disk_check.h"
 #include "master/membership/master_group.h"
@@ -80,6 +81,8 @@ class MasterServer final : public Server {
                return !entry.second.is_replaced() && entry.second.address() == target;
              });
     });
+    history_.emplace(environment_, core_->get_rpc_server(),
+                     server_options.data_directory + "/query-history");
     register_trust_handler(core_->get_rpc_server(),
                            std::bind_front(&MasterServer::handle_trust_request, this));
     start_disk_check();
@@ -91,7 +94,9 @@ class MasterServer final : public Server {
 
   void prepare_shutdown(Task on_done) override {
     if (disk_check_) return on_done();
-    core_->get_host().resign_leaderships(kResignTimeout, std::move(on_done));
+    core_->get_host().resign_leaderships(
+        kResignTimeout,
+        [this, on_done = std::move(on_done)] mutable { history_->save_rows(std::move(on_done)); });
   }
 
   void serve_page(const std::string& path, HttpCallback on_response) override {
@@ -352,6 +357,7 @@ class MasterServer final : public Server {
   CatalogReplica replica_;
   Coordinator coordinator_;
   std::unique_ptr<ServerCore> core_;
+  std::optional<HistoryStore> history_;
   /// Present until the claim is accepted.
   std::optional<MasterDiskCheck> disk_check_;
   std::string logged_wait_;

@@ -26,6 +26,9 @@ void visit_fields(auto& codec, MessageOf<Error> auto& value) {
 void visit_fields(auto& codec, MessageOf<IssuedTimestamp> auto& value) {
   codec.code_fields(value.timestamp, value.tablet_id, value.fence_epoch);
 }
+void visit_fields(auto& codec, MessageOf<RequestOrigin> auto& value) {
+  codec.code_fields(value.query_id, value.history_key, value.group_id);
+}
 void visit_fields(auto& codec, MessageOf<ScanRequest> auto& value) {
   codec.code_fields(value.timeout, value.snapshot_mode, value.timestamp, value.schema_version,
                     value.plan, value.tablets, value.issued, value.is_new_query);
@@ -186,13 +189,31 @@ class FieldDecoder {
   uint8_t format_version_;
 };
 
+/// Returns the optional field that follows those of visit_fields, or nullptr if `message` has no
+/// such field. It has no bytes while it is absent, as version 6 requires.
+auto find_trailing_field(auto& message) {
+  if constexpr (requires { message.origin->history_key; }) {
+    return &message.origin;
+  } else if constexpr (requires { message.scan.origin; }) {
+    return &message.scan.origin;
+  } else if constexpr (requires { message.attributed_cpu_time; }) {
+    return &message.attributed_cpu_time;
+  } else {
+    return nullptr;
+  }
+}
+
 template <class Message>
 std::string encode_message(const Message& message) {
   std::string encoded(1, static_cast<char>(kMessageFormatVersion));
   if constexpr (requires { estimate_encoded_size(message); }) {
     encoded.reserve(estimate_encoded_size(message));
   }
-  FieldEncoder(encoded).code_fields(message);
+  FieldEncoder encoder(encoded);
+  encoder.code_fields(message);
+  if constexpr (auto field = find_trailing_field(message); std::is_pointer_v<decltype(field)>) {
+    if (*field) encoder.code_fields(**field);
+  }
   return encoded;
 }
 
@@ -206,6 +227,9 @@ Result<Message> decode_message(const SharedBytes& encoded) {
   }
   Message message;
   decoder.code_fields(message);
+  if constexpr (auto field = find_trailing_field(message); std::is_pointer_v<decltype(field)>) {
+    if (!reader.is_at_end()) decoder.code_fields(field->emplace());
+  }
   if (reader.has_failed() || !reader.is_at_end()) {
     return make_error(ErrorCode::kCorruption, "decode_message: malformed tablet message: size={}",
                       encoded.get_size());

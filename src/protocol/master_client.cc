@@ -70,6 +70,25 @@ void MasterClient::add_addresses(const std::vector<Address>& addresses) {
   }
 }
 
+void MasterClient::broadcast_call(
+    RpcMethod method, std::string_view request, Duration timeout,
+    std::move_only_function<void(std::vector<Result<SharedBytes>>)> on_responses) {
+  struct Broadcast {
+    size_t call_count;
+    decltype(on_responses) on_done;
+    std::vector<Result<SharedBytes>> responses;
+  };
+  const auto broadcast = std::make_shared<Broadcast>(addresses_.size(), std::move(on_responses));
+  for (const Address& address : addresses_) {
+    rpc_client_.send_call(address, method, request, timeout,
+                          [broadcast](Result<SharedBytes> response) {
+                            broadcast->responses.push_back(std::move(response));
+                            if (broadcast->responses.size() == broadcast->call_count)
+                              broadcast->on_done(std::move(broadcast->responses));
+                          });
+  }
+}
+
 void MasterClient::discover_masters(const Address& address, RpcMethod method) {
   if (std::exchange(is_discovering_, true)) return;
   rpc_client_.send_call(

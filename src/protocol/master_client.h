@@ -61,6 +61,10 @@ class MasterClient {
     return *std::move(result);
   }
 
+  /// Sends one call to each known master, without retries. `on_responses` runs once all have ended.
+  void broadcast_call(RpcMethod method, std::string_view request, Duration timeout,
+                      std::move_only_function<void(std::vector<Result<SharedBytes>>)> on_responses);
+
   /// Appends the addresses that are not yet known, as after the replacement of a master.
   void add_addresses(const std::vector<Address>& addresses);
   /// `find_addresses` supplies further addresses whenever every known master has failed a call.

@@ -65,6 +65,7 @@ struct RunTaskRequest {
   std::vector<TaskInput> inputs;
   /// An output up to this size is returned, and a larger one is kept.
   uint64_t max_inline_bytes = 0;
+  std::optional<RequestOrigin> origin;
 };
 
 struct TaskOutputSummary {

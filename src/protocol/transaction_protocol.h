@@ -115,6 +115,7 @@ struct TransactionRequest {
   std::vector<TabletStep> steps;
   /// For kPrepare and kExecute. See WriteRequest::issued.
   IssuedTimestamp issued;
+  std::optional<RequestOrigin> origin;
 };
 
 /// The values are part of the wire and file formats: append only.

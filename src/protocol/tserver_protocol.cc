@@ -84,6 +84,10 @@ size_t estimate_encoded_size(const WriteRequest& request) {
   return size_bytes;
 }
 
+void append_origin(std::string& encoded_request, const RequestOrigin& origin) {
+  FieldEncoder(encoded_request).code_fields(origin);
+}
+
 constexpr uint8_t kRestartableFlag = 1;
 constexpr uint8_t kFingerprintFlag = 2;
 constexpr uint8_t kBindingFlag = 4;

@@ -18,6 +18,7 @@
 #include "common/ids.h"
 #include "common/result.h"
 #include "io/rpc.h"
+#include "protocol/request_origin.h"
 
 namespace nyala {
 
@@ -122,6 +123,7 @@ struct WriteRequest {
   Duration max_delay = std::chrono::minutes(1);
   /// Its fetch began after all of the writes did.
   IssuedTimestamp issued;
+  std::optional<RequestOrigin> origin;
 };
 
 /// The values are part of the wire format: append only.
@@ -245,6 +247,7 @@ struct ScanRequest {
   IssuedTimestamp issued;
   /// Ignored. An overloaded server of 0.6.0 rejects a request that has it.
   bool is_new_query = false;
+  std::optional<RequestOrigin> origin;
 };
 
 struct TabletLeader {
@@ -272,6 +275,8 @@ struct ScanResponse {
   Duration scan_time{};
   /// The leaders of the covered tablets that the server only follows.
   std::vector<TabletLeader> other_leaders;
+  /// Set if the request has an origin.
+  std::optional<Duration> attributed_cpu_time;
 };
 
 /// Reads the next rows of a row stream. The server keeps no state between requests.
@@ -306,6 +311,8 @@ struct ReadChunkResponse {
   Timestamp catalog_commit_time;
   /// See ScanResult::announced_key_bits.
   uint64_t announced_key_bits = 0;
+  /// See ScanResponse.
+  std::optional<Duration> attributed_cpu_time;
 };
 
 /// Any replica answers. Replicas with equal rows and schema versions have equal checksums.
@@ -340,6 +347,9 @@ std::string encode_message(const Message& message);
 /// kUnsupported for a newer format version.
 template <class Message>
 Result<Message> decode_message(const SharedBytes& encoded);
+
+/// Sets the `origin` of an encoded request that has none.
+void append_origin(std::string& encoded_request, const RequestOrigin& origin);
 
 /// The encoding of a WriteIdentity, which log entries share. Reading marks `reader` failed if the
 /// sequence numbers are inconsistent.

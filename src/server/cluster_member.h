@@ -60,6 +60,9 @@ class TabletService {
   /// Sets the fields about memory.
   virtual pb::ServerCapacity get_capacity() const { return {}; }
   virtual const std::vector<pb::OpenScans>& get_open_scans() const = 0;
+  /// These two see each heartbeat, after start_service.
+  virtual void prepare_heartbeat(pb::HeartbeatRequest& request) {}
+  virtual void apply_heartbeat(const pb::HeartbeatResponse& response) {}
 };
 
 class MasterClient;

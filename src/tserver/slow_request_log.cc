@@ -13,10 +13,9 @@ double convert_to_milliseconds(Duration duration) {
 
 }  // namespace
 
-std::optional<std::string> SlowRequestLog::record_request(MonotonicTime arrival_time,
-                                                          MonotonicTime now,
-                                                          std::string_view size_unit, size_t size,
-                                                          std::span<const Stage> stages) {
+std::optional<std::string> SlowRequestLog::record_request(
+    MonotonicTime arrival_time, MonotonicTime now, std::string_view size_unit, size_t size,
+    std::span<const Stage> stages, absl::FunctionRef<std::string()> describe_request) {
   if (now - arrival_time < threshold_) return std::nullopt;
   if (last_line_time_ && now - *last_line_time_ < kIntervalFactor * threshold_) {
     ++omitted_count_;
@@ -29,6 +28,7 @@ std::optional<std::string> SlowRequestLog::record_request(MonotonicTime arrival_
     line += fmt::format(" {}_ms={:.1f}", name, convert_to_milliseconds(duration));
   }
   line += fmt::format(" {}={} omitted={}", size_unit, size, std::exchange(omitted_count_, 0));
+  line += describe_request();
   spdlog::info("{}", line);
   return line;
 }

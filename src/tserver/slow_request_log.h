@@ -1,6 +1,8 @@
 // Logs where the time of a slow request went. docs/guide/operations.md describes the fields.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <optional>
 #include <span>
 #include <string>
@@ -26,9 +28,11 @@ class SlowRequestLog {
 
   void set_threshold(Duration threshold) { threshold_ = threshold; }
   /// Returns the line that it has logged, if any. `size` is in the request's `size_unit`.
+  /// `describe_request` returns further fields, each after a space.
   std::optional<std::string> record_request(MonotonicTime arrival_time, MonotonicTime now,
                                             std::string_view size_unit, size_t size,
-                                            std::span<const Stage> stages);
+                                            std::span<const Stage> stages,
+                                            absl::FunctionRef<std::string()> describe_request);
 
  private:
   const std::string_view kind_;

@@ -9,6 +9,7 @@
 #include "protocol/master_conversion.h"
 #include "protocol/sql_rules_message.h"
 #include "server/cluster_member.h"
+#include "tserver/activity_reporter.h"
 #include "tserver/exchange/exchange_service.h"
 #include "tserver/maintenance/producer_transfer.h"
 #include "tserver/maintenance/scrubber.h"
@@ -170,7 +171,16 @@ class TabletServer final : public Server, public TabletService {
     decision_service_.emplace(
         target, rpc_server, metrics_,
         [this](const TransactionHeader& header) { resolver_->record_ping(header); });
+    activity_reporter_.emplace(environment_, metrics_.tables, registry_,
+                               member_->get_master_client(), local_address_);
     poll_tablets();
+  }
+
+  void prepare_heartbeat(pb::HeartbeatRequest& request) override {
+    activity_reporter_->prepare_heartbeat(request);
+  }
+  void apply_heartbeat(const pb::HeartbeatResponse& response) override {
+    activity_reporter_->apply_heartbeat(response);
   }
 
   void drain_tablet(TabletId tablet_id, const pb::DeleteReplica& command,
@@ -449,6 +459,7 @@ class TabletServer final : public Server, public TabletService {
   std::optional<TabletSplitter> splitter_;
   std::optional<AbortedChunkCollector> chunk_collector_;
   std::optional<DecisionService> decision_service_;
+  std::optional<ActivityReporter> activity_reporter_;
   /// Owns the tablets, so it is destroyed first.
   std::unique_ptr<ClusterMember> member_;
 };

@@ -73,6 +73,7 @@ TabletServerMetrics::TabletServerMetrics(MetricRegistry& registry)
       scan_cache_bytes(get_gauge(registry, "nyala_scan_cache_bytes", "Memory of the scan cache")),
       write_pressure(
           get_gauge(registry, "nyala_write_pressure",
-                    "Write buffer use or backlog: writes slow from 0.7 and are rejected at 1")) {}
+                    "Write buffer use or backlog: writes slow from 0.7 and are rejected at 1")),
+      tables(registry) {}
 
 }  // namespace nyala

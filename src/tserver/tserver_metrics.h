@@ -4,6 +4,7 @@
 #include "common/ids.h"
 #include "common/process/metrics.h"
 #include "tserver/slow_request_log.h"
+#include "tserver/table_activity.h"
 
 namespace nyala {
 
@@ -56,7 +57,8 @@ struct TabletServerMetrics {
   prometheus::Gauge& scan_cache_bytes;
   prometheus::Gauge& write_pressure;
 
-  /// Only the event loop uses these two.
+  /// Only the event loop uses these three.
+  TableActivity tables;
   SlowRequestLog slow_reads{"read"};
   SlowRequestLog slow_writes{"write"};
 };

@@ -71,6 +71,12 @@ RpcFence ServerPool::make_fence(RpcMethod method) const {
   return {is_fenced ? get_gateway_generation() : 0, is_read};
 }
 
+std::optional<RequestOrigin> ServerPool::choose_origin(
+    const std::optional<RequestOrigin>& origin) const {
+  if (!version_gate_.is_feature_enabled(kQueryHistoryFeature)) return std::nullopt;
+  return origin ? origin : account_.origin;
+}
+
 RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                                 RpcCallback on_response) {
   call_count_ += method != kPingMethod;
@@ -85,13 +91,28 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
     tracked_call =
         std::make_unique<SilenceDetector::TrackedCall>(*silence_detector_, server.index, method);
   }
+  std::string attributed_request;
+  // The ReadSettings of a scan have its origin.
+  if (method == kWriteMethod || method == kTransactionMethod || method == kRunTaskMethod) {
+    if (const std::optional<RequestOrigin> origin = choose_origin(std::nullopt)) {
+      attributed_request.reserve(request.size() + 2 * sizeof(RequestOrigin));
+      append_origin(attributed_request.append(request), *origin);
+      request = attributed_request;
+    }
+  }
+  const bool is_accounted = account_.origin && &server != &shared_client_ && method != kPingMethod;
   return rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
-      [this, &server, method, fence, disconnect_count = server.disconnect_count,
-       tracked_call = std::move(tracked_call),
+      [this, &server, method, fence, disconnect_count = server.disconnect_count, is_accounted,
+       start_time = is_accounted ? scheduler_.get_time() : MonotonicTime(),
+       request_bytes = request.size(), tracked_call = std::move(tracked_call),
        on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
         if (tracked_call && response) tracked_call->record_response();
         tracked_call.reset();
+        is_last_call_slowest_ =
+            is_accounted &&
+            account_.add_call(server.address, scheduler_.get_time() - start_time,
+                              request_bytes + (response ? response->get_size() : 0));
         // The denial of a single method leaves the connection open.
         if (!response && response.error().code == ErrorCode::kPermissionDenied &&
             server.disconnect_count != disconnect_count && check_denial_) {

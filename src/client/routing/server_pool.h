@@ -11,6 +11,7 @@
 #include "client/routing/silence_detector.h"
 #include "client/scheduler.h"
 #include "client/snapshot/cluster_clock.h"
+#include "client/work_account.h"
 #include "io/rpc.h"
 #include "protocol/tserver_protocol.h"
 #include "replication/server_condition.h"
@@ -92,6 +93,9 @@ class ServerPool {
     last_confirmed_call_ = std::max(last_confirmed_call_, call_number);
   }
   uint64_t get_last_confirmed_call() const { return last_confirmed_call_; }
+  WorkAccount& get_work_account() { return account_; }
+  /// Returns `origin`, or else that of the account, if the cluster's version allows one.
+  std::optional<RequestOrigin> choose_origin(const std::optional<RequestOrigin>& origin) const;
 
   RpcCallId send_call(RemoteServer& server, RpcMethod method, std::string_view request,
                       RpcCallback on_response);
@@ -114,6 +118,7 @@ class ServerPool {
     if constexpr (requires { response->catalog_commit_time; }) {
       if (response) observe_catalog_commit_time(response->catalog_commit_time);
     }
+    if (response && account_.origin) account_response(*response);
     return response;
   }
 
@@ -154,6 +159,16 @@ class ServerPool {
   static constexpr int kFanOutsPerHedge = 20;
   static constexpr int kMaxHedgeBurst = 8;
 
+  void account_response(const auto& response) {
+    if constexpr (requires { response.attributed_cpu_time; })
+      account_.server_cpu_time += response.attributed_cpu_time.value_or(Duration());
+    if constexpr (requires { response.cpu_time; }) account_.server_cpu_time += response.cpu_time;
+    if constexpr (requires { response.queue_wait; }) {
+      if (!is_last_call_slowest_) return;
+      account_.slowest_call.snapshot_wait = response.snapshot_wait;
+      account_.slowest_call.queue_wait = response.queue_wait;
+    }
+  }
   RpcFence make_fence(RpcMethod method) const;
   void send_ping(RemoteServer& server);
   void enforce_idle_limit(RemoteServer& server);
@@ -174,6 +189,9 @@ class ServerPool {
   std::function<uint64_t()> get_generation_;
   std::function<std::vector<Address>()> list_master_addresses_;
   uint64_t last_confirmed_call_ = 0;
+  WorkAccount account_;
+  /// The call that has ended last is WorkAccount::slowest_call.
+  bool is_last_call_slowest_ = false;
   int hedge_debt_ = 0;
   /// In the loop's time. Unset until the first read.
   std::optional<MonotonicTime> last_poll_time_;

@@ -133,6 +133,7 @@ void CombinedLookup::finish_members(const Result<void>& result, const ScanTiming
     if (Result<ColumnBatch> merged = merger_.take_result()) rows = *std::move(merged);
   }
   const bool is_complete = rows && rows->row_count < plan_.limit;
+  metadata_.share_cpu_time(members_.size());
   for (auto [entry, value] : std::views::zip(members_, values_)) {
     BatchedScan* const member = std::exchange(entry, nullptr);
     if (member == nullptr) continue;

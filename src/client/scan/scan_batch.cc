@@ -43,8 +43,12 @@ bool ScanBatch::can_join(const ReadSettings& settings,
                     read.retry_timeout, read.issued.timestamp, read.issued.tablet_id,
                     read.issued.fence_epoch);
   };
-  return entries_.size() < kMaxBatchedPlanCount && get_key(settings) == get_key(settings_) &&
-         tablets == tablets_;
+  const auto get_group_id = [](const ReadSettings& read) {
+    return read.origin.value_or(RequestOrigin()).group_id;
+  };
+  return entries_.size() < kMaxBatchedPlanCount &&
+         get_group_id(settings) == get_group_id(settings_) &&
+         get_key(settings) == get_key(settings_) && tablets == tablets_;
 }
 
 void ScanBatch::remove_member(const BatchMember& member) {
@@ -112,6 +116,7 @@ Result<void> ScanBatch::add_results(const SharedBytes& encoded) {
 void ScanBatch::finish_members(const Result<void>& result) {
   const std::shared_ptr<ScanBatch> self = shared_from_this();
   const ScanTiming timing = calls_ ? calls_->get_timing() : ScanTiming{};
+  metadata_.share_cpu_time(entries_.size());
   for (Entry& entry : entries_) {
     if (BatchMember* member = std::exchange(entry.member, nullptr))
       member->finish_batch(result, std::move(entry.omitted_tablets), timing, metadata_);

@@ -25,6 +25,8 @@ struct ReadSettings {
   std::optional<ChangeSelection> changes;
   /// If set, it accumulates that of the responses, and must outlive the fan-outs.
   ScanMetadata* metadata = nullptr;
+  /// See ScanOptions.
+  std::optional<RequestOrigin> origin;
 };
 
 class ReadFanOut : public FanOut {

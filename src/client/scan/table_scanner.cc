@@ -357,6 +357,7 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
   ReadSettings settings{
       bound_plan_,         snapshot_mode, timestamp,        options_.replica_preference,
       get_retry_timeout(), issued_,       options_.changes, &metadata_};
+  settings.origin = options_.origin;
   const bool is_snapshot_fixed = snapshot_mode == SnapshotMode::kAtTimestamp && !tablets_.empty();
   // The consumer may not run the loop again for a long time, so a timer would not do for a scan
   // that cannot start again at a later snapshot.

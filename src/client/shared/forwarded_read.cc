@@ -13,6 +13,15 @@ Result<ColumnBatch> decode_rows(const SharedBytes& encoded) {
   return read_column_batch(reader);
 }
 
+void account_response(WorkAccount& account, const ForwardedScanResponse& response) {
+  const ScanTiming& timing = response.timing;
+  account.server_cpu_time += response.metadata.cpu_time;
+  if (account.add_call(timing.last_server, timing.get_total_time(), response.rows.get_size())) {
+    account.slowest_call.snapshot_wait = timing.snapshot_choice + timing.snapshot_wait;
+    account.slowest_call.queue_wait = timing.queue_wait;
+  }
+}
+
 }  // namespace
 
 CoordinatorPool::CoordinatorPool(Environment& environment, std::span<const Address> addresses,
@@ -47,6 +56,7 @@ ForwardedRead::ForwardedRead(Context& context, TableHandle table, const ScanPlan
                .timeout = options.timeout,
                .may_reject = may_reject_scan(context, options)},
       on_done_(std::move(on_done)) {
+  request_.origin = options.origin ? options.origin : context.servers.get_work_account().origin;
   if (options.snapshot) request_.snapshot = options.snapshot->timestamp;
   if (options.snapshot && options.snapshot->issued) request_.issued = *options.snapshot->issued;
   send_request();
@@ -74,6 +84,7 @@ void ForwardedRead::handle_response(const Result<SharedBytes>& bytes) {
 }
 
 ForwardedResult ForwardedRead::accept_response(ForwardedScanResponse response) {
+  account_response(context_.servers.get_work_account(), response);
   if (response.status == ForwardedScanStatus::kNewerTable && response.table) {
     const Result<TableHandle> table = response.table->decode_fields();
     if (!table) return {};

@@ -27,6 +27,7 @@ ClientOptions make_coordinator_options(ClientOptions options, const uint64_t& ge
 
 ScanOptions make_scan_options(const ForwardedScanRequest& request) {
   ScanOptions options{.timeout = request.timeout, .may_reject = request.may_reject};
+  options.origin = request.origin;
   if (request.prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   if (!request.snapshot) return options;
   options.snapshot = Snapshot{*request.snapshot};

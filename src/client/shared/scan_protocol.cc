@@ -9,7 +9,7 @@ void visit_fields(auto& codec, MessageOf<ScanTiming> auto& value) {
                     value.snapshot_wait, value.queue_wait, value.scan_time, value.network_time);
 }
 void visit_fields(auto& codec, MessageOf<ScanMetadata> auto& value) {
-  codec.code_fields(value.announced_key_bits, value.catalog_commit_time);
+  codec.code_fields(value.announced_key_bits, value.catalog_commit_time, value.cpu_time);
 }
 
 namespace client_internal {

@@ -55,6 +55,7 @@ struct ForwardedScanRequest {
   bool may_reject = false;
   /// See ServerPool::get_gateway_generation.
   uint64_t generation = 0;
+  std::optional<RequestOrigin> origin;
 };
 
 enum class ForwardedScanStatus : uint8_t {

@@ -41,6 +41,8 @@ struct SessionCatalogView;
 struct SharedClientLayout;
 struct SharedState;
 struct SnapshotHistory;
+struct StatementMemory;
+struct StatementRecord;
 struct TransactionCatalogUses;
 struct TransactionDdl;
 struct TransactionReads;
@@ -104,6 +106,7 @@ struct SessionContext {
   ModuleState<ClientReplies> replies;                  // write/retry/client_protocol.cc
   ModuleState<HeldReplies> held_replies;               // write/pipeline/held_replies.cc
   ModuleState<InstalledErrorFilter> error_filter;      // postgres/error_filter.cc
+  ModuleState<StatementRecord> statement_record;       // monitoring/statement_recorder.cc
 };
 
 /// Each object is created on first use, after fork.
@@ -117,8 +120,9 @@ struct ClusterConnection {
 
 /// Resources and caches, which are independent of the session's statements.
 struct ProcessContext {
-  /// The postmaster creates these three.
+  /// The postmaster creates these four.
   SharedState* shared_state = nullptr;
+  StatementMemory* statement_memory = nullptr;
   Registration* registration = nullptr;
   GatewayTransaction* gateway_transaction = nullptr;
   ClusterConnection cluster;

@@ -12,6 +12,7 @@
 #include "gateway/ddl/table/rewrite_before_write.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
+#include "gateway/monitoring/statement_recorder.h"
 #include "gateway/postgres/leaky_conditions.h"
 #include "gateway/postgres/query_repairs.h"
 #include "gateway/postgres/sql_function_results.h"
@@ -40,6 +41,7 @@ namespace {
 
 /// The steps change different nodes, so their order does not matter.
 void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
+  begin_analyzed_statement(state, query);
   admit_statement(query);
   assign_range_parameter_types(state, query);
   add_change_dependencies(query);

@@ -4,7 +4,9 @@
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/hooks/hooks.h"
+#include "gateway/monitoring/statement_recorder.h"
 #include "gateway/shared_state.h"
+#include "gateway/write/retry/client_protocol.h"
 
 extern "C" {
 #include <libpq/auth.h>
@@ -17,11 +19,13 @@ namespace {
 void dispatch_shared_memory_request() {
   previous_hook<shmem_request_hook>();
   request_shared_state();
+  request_statement_memory();
 }
 
 void dispatch_shared_memory_startup() {
   previous_hook<shmem_startup_hook>();
   initialize_shared_state();
+  initialize_statement_memory();
 }
 
 void dispatch_authentication(Port* port, int status) {
@@ -34,6 +38,9 @@ void dispatch_authentication(Port* port, int status) {
   // The limit comes from the catalog that was just confirmed.
   if (status == STATUS_OK) check_connection_limit(port->user_name);
   accept_replay_conflicts();
+  if (status != STATUS_OK) return;
+  intercept_replies();
+  start_statement_recording();
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "gateway/monitoring/statement_recorder.h"
 #include "gateway/postgres/sql_execution.h"
 #include "gateway/shared_state.h"
 
@@ -102,6 +103,8 @@ void add_running_statements(pb::ReportGatewayRequest& request) {
     statement.set_application_name(row[3]);
     statement.set_age_ms(std::stoull(row[4]));
     statement.set_query(row[5]);
+    statement.set_has_standard_strings(
+        pg_call([&] { return has_standard_strings(statement.pid()); }));
   }
 }
 

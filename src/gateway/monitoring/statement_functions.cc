@@ -8,6 +8,7 @@
 
 #include "gateway/backend_client.h"
 #include "gateway/catalog/catalog_check.h"
+#include "gateway/monitoring/history_function.h"
 #include "gateway/postgres/error_bridge.h"
 
 extern "C" {
@@ -37,12 +38,6 @@ pb::ListStatementsResponse fetch_statements() {
                                   pb::ListStatementsRequest(), kMasterTimeout));
 }
 
-/// Follows pg_stat_activity. Requires PostgreSQL mode.
-bool may_see_statement(const pb::RunningStatement& statement) {
-  return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS) ||
-         has_privs_of_role(GetUserId(), get_role_oid(statement.user_name().c_str(), true));
-}
-
 /// Follows pg_cancel_backend. Requires PostgreSQL mode.
 bool may_cancel_statement(const pb::RunningStatement& statement) {
   const Oid role_id = get_role_oid(statement.user_name().c_str(), true);
@@ -65,7 +60,7 @@ void list_statements(FunctionCallInfo fcinfo) {
                                  CStringGetTextDatum(statement.application_name().c_str()),
                                  IntervalPGetDatum(&age),
                                  CStringGetTextDatum(statement.query().c_str())};
-      const bool is_hidden = !may_see_statement(statement);
+      const bool is_hidden = !may_see_statements(statement.user_name().c_str());
       const std::array nulls = {false, false, false, false, false, is_hidden, is_hidden};
       tuplestore_putvalues(result->setResult, result->setDesc, values.data(), nulls.data());
     }
@@ -91,8 +86,14 @@ bool cancel_statement(const std::string& id) {
 
 }  // namespace
 
+bool may_see_statements(const char* role_name) {
+  return has_privs_of_role(GetUserId(), ROLE_PG_READ_ALL_STATS) ||
+         has_privs_of_role(GetUserId(), get_role_oid(role_name, true));
+}
+
 std::string make_statement_bootstrap_sql(const std::string& quoted_library_path) {
-  return fmt::format(kBootstrapSql, quoted_library_path);
+  return fmt::format(kBootstrapSql, quoted_library_path) +
+         make_history_bootstrap_sql(quoted_library_path);
 }
 
 extern "C" {

@@ -1,5 +1,6 @@
 #include "client/master_call.h"
 #include "gateway/monitoring/gateway_metrics.h"
+#include "gateway/monitoring/history_reporter.h"
 #include "gateway/monitoring/session_activity.h"
 #include "protocol/console_methods.h"
 #include "protocol/master_discovery_methods.h"
@@ -34,6 +35,8 @@ namespace {
 
 constexpr long kReportIntervalMs = 1000;
 constexpr Duration kReportTimeout = std::chrono::seconds(3);
+/// A master that does not respond delays each report by this much.
+constexpr Duration kHistoryTimeout = std::chrono::milliseconds(100);
 
 std::string get_gateway_address() {
   std::string host = ListenAddresses;
@@ -107,6 +110,7 @@ void start_http_endpoint(GatewayMetrics& metrics) {
     SetConfigOption("default_transaction_isolation", "read committed", PGC_SUSET, PGC_S_OVERRIDE);
     SetConfigOption("search_path", "pg_catalog", PGC_SUSET, PGC_S_OVERRIDE);
   });
+  HistoryReporter history(get_gateway_address());
   for (;; wait_for_interval()) {
     const bool is_draining = update_drain_state();
     const char* problem = find_health_problem(is_draining);
@@ -119,10 +123,12 @@ void start_http_endpoint(GatewayMetrics& metrics) {
     SessionLoad counts;
     run_transaction([&] {
       counts = measure_session_load();
+      history.collect_statements();
       if (problem != nullptr || counts.busy_session_count == 0) return;
       add_open_scans(request);
       add_running_statements(request);
     });
+    history.publish_rows(kHistoryTimeout);
     if (is_draining && counts.busy_session_count == 0) stop_postmaster();
     const std::vector<pb::Metric> summary =
         metrics.update_metrics(counts.session_count, counts.running_statement_count);

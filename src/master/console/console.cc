@@ -4,12 +4,12 @@
 
 #include <algorithm>
 
-#include "master/console/literal_masking.h"
 #include "protocol/catalog_read_methods.h"
 #include "protocol/cluster_admin_methods.h"
 #include "protocol/console_methods.h"
 #include "protocol/master_discovery_methods.h"
 #include "protocol/message_json.h"
+#include "server/monitoring/literal_masking.h"
 
 namespace nyala {
 namespace {
@@ -47,7 +47,7 @@ HttpResponse make_json_response(Result<std::string> json) {
 /// The HTTP password is also that of metrics scrapers, and grants no privilege on rows.
 pb::ListStatementsResponse mask_statements(pb::ListStatementsResponse response) {
   for (pb::RunningStatement& statement : *response.mutable_statements())
-    statement.set_query(mask_literals(statement.query()));
+    statement.set_query(mask_literals(statement.query(), statement.has_standard_strings()));
   return response;
 }
 

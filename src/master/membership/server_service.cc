@@ -8,6 +8,7 @@
 #include "master/catalog/table_description.h"
 #include "master/console/cluster_report.h"
 #include "master/console/cluster_status.h"
+#include "master/console/table_names.h"
 #include "master/membership/master_group.h"
 #include "master/membership/skipped_tablets.h"
 #include "master/membership/tablet_recovery.h"
@@ -334,6 +335,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
     entry.mutable_update_cluster()->set_checked_next_id(catalog.get_next_tablet_id().value);
     replica_.propose_entry(entry, [](const Result<void>&) {});
   }
+  add_table_names(catalog, request, response);
   exchange_fences(request, response);
   describe_masters(response);
   if (!response.relay_addresses().empty() &&

@@ -162,6 +162,7 @@ void Heartbeater::send_heartbeat() {
   request.set_is_relayed(master_client_.is_relayed());
   request.set_relayed_connection_count(core_.get_rpc_server().count_relayed_connections());
   add_peers(request);
+  service_.prepare_heartbeat(request);
   master_client_.send_call(kHeartbeatMethod, request, kHeartbeatTimeout,
                            std::bind_front(&Heartbeater::handle_response, this));
 }
@@ -321,6 +322,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
         [addresses](const Address& target) { return std::ranges::contains(addresses, target); });
   }
   master_client_.add_addresses(witness.get_master_addresses());
+  service_.apply_heartbeat(*response);
   if (retired_id_count_ != response->retired_id_count()) {
     retired_id_count_ = response->retired_id_count();
     std::vector<TabletIdRange> ranges;

@@ -82,7 +82,8 @@ void ExchangeService::start_task(const TaskCallHandle& call, LoadedTask task) {
   };
   ScanRequest read{.timeout = task.request.snapshot_timeout,
                    .timestamp = task.request.timestamp,
-                   .issued = task.request.issued};
+                   .issued = task.request.issued,
+                   .origin = task.request.origin};
   for (const TaskTablets& table : task.request.tables) read.tablets.append_range(table.tablets);
   std::ranges::sort(read.tablets);
   read.tablets.erase(std::ranges::unique(read.tablets).begin(), read.tablets.end());

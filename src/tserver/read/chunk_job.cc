@@ -109,7 +109,7 @@ class ChunkJob final : public ReadJob {
     const ReadInput& input = get_input();
     return encode_message(ReadChunkResponse{input.server_clock, input.snapshot, std::move(chunks_),
                                             input.errors, input.catalog_commit_time,
-                                            input.announced_key_bits});
+                                            input.announced_key_bits, get_attributed_time()});
   }
 
   /// Ends the chunks of the unread tablets in which the indexes and statistics leave no block.

@@ -393,6 +393,7 @@ Result<std::string> ReadJob::encode_scan_response(ScanResponse response) const {
                       "the scan's result on one server has {} bytes; the limit is {}",
                       response.partial_result.get_size(), kMaxResultBytes);
   }
+  response.attributed_cpu_time = get_attributed_time();
   response.queue_wait = get_queue_wait();
   response.scan_time = get_elapsed_time() - get_queue_wait();
   return encode_message(response);

@@ -83,6 +83,7 @@ struct ReadInput {
   uint64_t announced_key_bits = 0;
   Duration snapshot_wait{};
   std::vector<TabletLeader> other_leaders;
+  std::optional<RequestOrigin> origin;
 };
 
 /// Returns the error of the tablet unless its store's version is the expected one.
@@ -121,7 +122,6 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
     bool needs_more_memory = false;
     /// Without the targets whose snapshot could not be opened, which have become errors.
     ReadInput input;
-    /// Without the last step of the last worker.
     Duration cpu_time{};
     /// The times until the first step, and from then until the response was encoded.
     Duration queue_wait{};
@@ -195,7 +195,14 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   /// The time until the first step, which includes any wait for memory.
   Duration get_queue_wait() const { return queue_wait_; }
   /// The CPU time of the steps that have ended.
-  Duration get_cpu_time() const { return permit_->get_cpu_time(); }
+  Duration get_cpu_time() const { return permit_->get_cpu_time() + delegated_cpu_time_; }
+  /// Counts the time of another job that has worked for this one. Requires the event loop, and that
+  /// the response is deferred.
+  void add_delegated_time(Duration time) { delegated_cpu_time_ += time; }
+  /// See ScanResponse::attributed_cpu_time.
+  std::optional<Duration> get_attributed_time() const {
+    return input_.origin ? std::optional(get_cpu_time()) : std::nullopt;
+  }
 
   ReadResources& get_resources() const { return resources_; }
   /// Constant from prepare_job on.
@@ -240,6 +247,7 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   const std::shared_ptr<Permit> permit_;
   const MonotonicTime start_time_;
   Duration queue_wait_{};
+  Duration delegated_cpu_time_{};
   OutcomeCallback on_done_;
   /// The first worker, while it waits for its reservation.
   WorkerState waiting_worker_;

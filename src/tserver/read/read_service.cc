@@ -311,6 +311,7 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
                   .snapshot = grant.timestamp,
                   .errors = convert_rejections(grant.rejections)};
   input.snapshot_wait = read.snapshot_wait;
+  input.origin = read.request.origin;
   input.runs_on_event_loop = read.may_be_point_read;
   if (read.has_plan) input.schema_version = read.request.schema_version;
   const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
@@ -389,8 +390,20 @@ void ReadService::log_outcome(const Read& read, const ReadJob::Outcome& outcome)
       {"scan", outcome.run_time},
       {"response_wait", total_time - read.snapshot_wait - outcome.queue_wait - outcome.run_time},
       {"scan_cpu", outcome.cpu_time}};
+  const std::vector<ReadTarget>& targets = outcome.input.targets;
+  const TableActivity::Request request{
+      .kind = read.kind,
+      .table_id = targets.empty() ? TableId() : targets.front().descriptor->table_id,
+      .origin = read.request.origin,
+      .latency = total_time,
+      .cpu_time = outcome.cpu_time,
+      .size_bytes = outcome.response ? outcome.response->size() : 0,
+      .has_failed = !outcome.response};
+  TableActivity& tables = resources_.metrics.tables;
+  tables.record_request(request);
   resources_.metrics.slow_reads.record_request(read.arrival_time, now, "tablets",
-                                               read.request.tablets.size(), stages);
+                                               read.request.tablets.size(), stages,
+                                               [&] { return tables.describe_request(request); });
   if (!spdlog::should_log(spdlog::level::debug)) return;
   spdlog::debug(
       "read: snapshot={} tablets={} refused_tablets={} wait_seconds={:.4f} total_seconds={:.4f} "

@@ -55,8 +55,10 @@ class ReadService {
   }
   /// The same for tablets of one table with the schema version of `request`.
   void start_table_read(ScanRequest request, RpcResponder responder,
-                        std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job) {
+                        std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job,
+                        TableActivity::Kind kind = TableActivity::Kind::kRead) {
     start_read({.request = std::move(request),
+                .kind = kind,
                 .create_job = std::move(create_job),
                 .responder = std::move(responder)});
   }
@@ -71,6 +73,7 @@ class ReadService {
   struct Read {
     /// Its plan is not used here.
     ScanRequest request;
+    TableActivity::Kind kind = TableActivity::Kind::kRead;
     /// False for a checksum or a task, which take tablets of any table and schema version.
     bool has_plan = true;
     bool may_be_point_read = false;

@@ -40,6 +40,7 @@ Result<std::unique_ptr<ReadWorker>> ScanBatchJob::prepare_job() {
   for (size_t index = 0; index < plans_.size(); ++index) {
     create_scan_job(get_resources(), plan_input, plans_[index])
         ->start_job([this, self = shared_from_this(), index, pending_count](Outcome outcome) {
+          add_delegated_time(outcome.cpu_time);
           handle_outcome(index, std::move(outcome.response));
           if (--*pending_count == 0) release_response();
         });

@@ -92,8 +92,11 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
   auto send_response = [this, step = request->header.step, id = request->header.id,
                         age = request->header.timestamp, reserving_ids = std::move(reserving_ids),
                         responder = std::move(responder)](const TransactionResponse& response) {
-    if (step == TransactionStep::kCommit) {
-      metrics_.written_rows.Increment(static_cast<double>(count_applied_rows(response)));
+    if (step == TransactionStep::kCommit && !response.tablets.empty()) {
+      const uint64_t row_count = count_applied_rows(response);
+      metrics_.written_rows.Increment(static_cast<double>(row_count));
+      if (const Tablet* tablet = target_.registry.find_tablet(response.tablets.front()))
+        metrics_.tables.add_committed_rows(tablet->get_descriptor()->table_id, row_count);
     }
     if (std::ranges::none_of(response.replies, &TransactionReply::is_contended) ||
         reserving_ids.empty())

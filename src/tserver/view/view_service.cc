@@ -17,16 +17,19 @@ void ViewService::handle_build_view(const SharedBytes& encoded, RpcResponder res
   const Result<BuildViewRequest> request = decode_message<BuildViewRequest>(encoded);
   if (!request) return responder.send_error(request.error());
   reads_.start_table_read(
-      request->scan, std::move(responder), [this, request = *request](ReadInput input) {
+      request->scan, std::move(responder),
+      [this, request = *request](ReadInput input) {
         return create_build_job(reads_.get_resources(), std::move(input), request);
-      });
+      },
+      TableActivity::Kind::kViewUpdate);
 }
 
 void ViewService::handle_read_changes(const SharedBytes& encoded, RpcResponder responder) {
   const Result<ReadChangesRequest> request = decode_message<ReadChangesRequest>(encoded);
   if (!request) return responder.send_error(request.error());
   reads_.start_table_read(
-      request->scan, std::move(responder), [this, request = *request](ReadInput input) {
+      request->scan, std::move(responder),
+      [this, request = *request](ReadInput input) {
         std::vector<uint64_t> recovery_epochs;
         for (const ReadTarget& target : input.targets) {
           const Tablet* tablet = registry_.find_tablet(target.tablet_id);
@@ -35,7 +38,8 @@ void ViewService::handle_read_changes(const SharedBytes& encoded, RpcResponder r
         }
         return create_change_job(reads_.get_resources(), std::move(input), request,
                                  std::move(recovery_epochs));
-      });
+      },
+      TableActivity::Kind::kViewUpdate);
 }
 
 }  // namespace nyala

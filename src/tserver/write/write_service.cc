@@ -138,6 +138,15 @@ void WriteService::reject_write(const ReceivedWrite& write, const Error& error) 
   write.responder.send_response(encode_message(response));
 }
 
+TableActivity::Request WriteService::describe_write(const ReceivedWrite& write) const {
+  const Tablet* tablet =
+      write.get_command_count() != 0 ? registry_.find_tablet(write.get_tablet_id(0)) : nullptr;
+  return {.kind = TableActivity::Kind::kWrite,
+          .table_id = tablet != nullptr ? tablet->get_descriptor()->table_id : TableId(),
+          .origin = std::visit([](const auto& request) { return request.origin; }, write.request),
+          .size_bytes = write.size_bytes};
+}
+
 void WriteService::record_latency(const WriteTimes& times, uint64_t row_count) {
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   metrics_.written_rows.Increment(static_cast<double>(row_count));
@@ -145,7 +154,12 @@ void WriteService::record_latency(const WriteTimes& times, uint64_t row_count) {
   const SlowRequestLog::Stage stages[] = {{"throttle", times.admission_time - times.arrival_time},
                                           {"prepare", times.proposal_time - times.admission_time},
                                           {"commit", now - times.proposal_time}};
-  metrics_.slow_writes.record_request(times.arrival_time, now, "rows", row_count, stages);
+  TableActivity::Request activity = times.activity;
+  activity.latency = now - times.arrival_time;
+  activity.written_row_count = row_count;
+  metrics_.tables.record_request(activity);
+  metrics_.slow_writes.record_request(times.arrival_time, now, "rows", row_count, stages,
+                                      [&] { return metrics_.tables.describe_request(activity); });
 }
 
 bool WriteService::has_single_voter(const ReceivedWrite& write) const {
@@ -180,7 +194,7 @@ void WriteService::propose_request(ReceivedWrite write) {
   }
   const bool needs_fetch = has_single_voter(write);
   const WriteTimes times{write.arrival_time, write.admission_time,
-                         environment_.get_loop().get_monotonic_time()};
+                         environment_.get_loop().get_monotonic_time(), describe_write(write)};
   if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
     auto on_results = [this, needs_fetch, responder = std::move(write.responder),
                        times](const TransactionResponse& response) {

@@ -33,6 +33,8 @@ class WriteService {
     MonotonicTime arrival_time;
     MonotonicTime admission_time;
     MonotonicTime proposal_time;
+    /// Lacks the latency and the rows.
+    TableActivity::Request activity;
   };
 
   /// Returns the free disk space without which `write` is rejected, or 0 if it stages nothing.
@@ -50,6 +52,7 @@ class WriteService {
   /// Sends `response` once `timestamp` is issued, or at once if that is zero.
   void send_ordered_response(RpcResponder responder, Timestamp timestamp, bool needs_fetch,
                              std::string response);
+  TableActivity::Request describe_write(const ReceivedWrite& write) const;
   void record_latency(const WriteTimes& times, uint64_t row_count);
   void handle_lease(Duration max_duration, const SharedBytes& encoded, RpcResponder responder);
 

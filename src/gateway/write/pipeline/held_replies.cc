@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "gateway/context/backend_context.h"
+#include "gateway/monitoring/statement_recorder.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/transaction/write_errors.h"
 #include "gateway/write/retry/client_protocol.h"
@@ -135,6 +136,7 @@ void hold_completion(void (*resolve_statements)()) {
   }
   replies.resolve_statements = resolve_statements;
   ++replies.statement_count;
+  record_held_completion();
   replies.expects_completion = true;
 }
 

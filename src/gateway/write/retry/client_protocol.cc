@@ -9,6 +9,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/drain.h"
 #include "gateway/monitoring/statement_counters.h"
+#include "gateway/monitoring/statement_recorder.h"
 #include "gateway/statement_admission.h"
 #include "gateway/transaction/gateway_transaction.h"
 
@@ -102,6 +103,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
     BufFileWrite(buffered_copy_output, data, size_bytes);
     return 0;
   }
+  observe_reply(type, {data, size_bytes});
   if (type == PqMsg_ReadyForQuery) {
     replies.is_request_admitted = false;
     release_statement_slot();
@@ -171,9 +173,10 @@ void send_copy_output(BufFile* output) {
   }
 }
 
+}  // namespace
+
 void intercept_replies() {
   ClientReplies& replies = get_replies();
-  if (replies.socket_methods != nullptr || MyProcPort == nullptr) return;
   replies.socket_methods = PqCommMethods;
   PQcommMethods& methods = replies.intercepting_methods = *replies.socket_methods;
   methods.putmessage = put_message;
@@ -184,8 +187,6 @@ void intercept_replies() {
   PqCommMethods = &methods;
 }
 
-}  // namespace
-
 void record_commit_start() {
   ClientReplies& replies = get_replies();
   replies.is_committing_at_sync =
@@ -193,11 +194,12 @@ void record_commit_start() {
 }
 
 void admit_statement(const void* query) {
+  begin_statement_record();
+  start_statement_timer();
   // A later statement of the request may follow one that has committed.
   if (!std::exchange(get_replies().is_request_admitted, true)) reject_work_during_drain();
-  intercept_replies();
-  start_statement_timer();
   acquire_statement_slot(static_cast<const Node*>(query));
+  record_admission();
 }
 
 // Some drivers send Flush or Close between Execute and Sync. PostgreSQL can peek at only one byte,

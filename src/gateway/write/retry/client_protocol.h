@@ -15,7 +15,9 @@ namespace nyala {
 /// completion of the last statement, if that has not been sent. Drivers expect an error to belong
 /// to a statement.
 void record_commit_start();
-/// Call it before a statement runs. Intercepts the replies, and acquires the session's statement
+/// Call it once, after the authentication.
+void intercept_replies();
+/// Call it before a statement runs. Acquires the session's statement
 /// slot until the next ReadyForQuery. Does nothing without a client. See acquire_statement_slot for
 /// `query`.
 void admit_statement(const void* query = nullptr);
