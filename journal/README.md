@@ -207,7 +207,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [Limits of table locks between gateways (open)](bugs/open/limits-of-table-locks.md)
-- [Files that a split has linked count several times](bugs/open/linked-files-count-twice.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [A table serves without a missed range on unknown servers](bugs/open/missed-range-on-unknown-servers.md)
 - [Missed tablets that lose their majority cannot be recovered](bugs/open/missed-tablets-without-majority.md)

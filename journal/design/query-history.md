@@ -25,6 +25,13 @@ cannot be created, a gateway logs no statements, and the servers' slow-request l
 
 The origin is an optional trailer of a request. `ScanRequest` is the first field of other messages, so the trailer follows the whole message.
 
+## The console
+
+Each master samples the leader's status every 2 s, so the charts need no new message and outlast a failover. A response has about 240 points, each the maximum of its samples.
+
+After a split, each successor counted all files of its parent, which stay for the history window. Link counts would be exact only on one server, and a rowset does not record in which split it was inherited.
+So a table's size counts half of an inherited rowset that is still current, and none of a replaced one. Balancing keeps the full size, which is what a move copies.
+
 ## Wrong guesses
 
 - `ReadJob::Outcome::cpu_time` omitted the last step, which for most scans is the only one.

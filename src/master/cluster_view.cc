@@ -73,6 +73,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       tablet->second.disk_bytes = statistics.disk_bytes();
       tablet->second.pinned_bytes = statistics.pinned_bytes();
       tablet->second.row_bytes = statistics.row_bytes();
+      tablet->second.foreign_bytes = statistics.foreign_bytes();
       tablet->second.has_statistics = true;
       tablet->second.average.add_report(now_, server_id, statistics.disk_bytes(),
                                         statistics.applied_bytes(),

@@ -60,6 +60,7 @@ struct TabletView {
   uint64_t disk_bytes = 0;
   uint64_t pinned_bytes = 0;
   uint64_t row_bytes = 0;
+  uint64_t foreign_bytes = 0;
   /// A leader has reported the three counts.
   bool has_statistics = false;
   UsageAverage average;

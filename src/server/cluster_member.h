@@ -26,6 +26,8 @@ struct TabletSummary {
   TabletId origin_id;
   uint32_t subbucket = 0;
   uint32_t logged_schema_version = 0;
+  /// See pb::TabletStatistics.
+  uint64_t foreign_bytes = 0;
 };
 
 /// What the tablet server supplies to ClusterMember. These methods run on the event loop.

@@ -261,6 +261,7 @@ class Store final : public TabletStore {
             .disk_bytes = usage.get_disk_bytes(),
             .history_bytes = usage.get_history_bytes() + state.accounts.undo.get_bytes(),
             .row_bytes = usage.get_row_bytes(),
+            .own_bytes = usage.get_own_bytes(),
             .row_count_bound = state.live->get_row_count(),
             .rowset_count = state.live->get_rowsets().size(),
             .file_count = usage.get_file_count(),

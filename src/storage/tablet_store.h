@@ -153,6 +153,8 @@ struct StoreStatus {
   uint64_t history_bytes = 0;
   /// The part of disk_bytes that the latest rows use, without those in inherited rowsets.
   uint64_t row_bytes = 0;
+  /// disk_bytes without the share of inherited files that other successors of a split count too.
+  uint64_t own_bytes = 0;
   /// Includes deleted rows that are not yet purged.
   uint64_t row_count_bound = 0;
   size_t rowset_count = 0;

@@ -86,6 +86,7 @@ class TabletServer final : public Server, public TabletService {
   TabletServer(Environment& environment, const TabletServerOptions& options)
       : environment_(environment),
         poll_interval_(options.maintenance.poll_interval),
+        reports_activity_(options.reports_activity),
         read_resident_bytes_(options.read_resident_bytes),
         read_heap_bytes_(options.storage.read_heap_bytes),
         release_free_memory_(options.release_free_memory),
@@ -177,7 +178,7 @@ class TabletServer final : public Server, public TabletService {
   }
 
   void prepare_heartbeat(pb::HeartbeatRequest& request) override {
-    activity_reporter_->prepare_heartbeat(request);
+    if (reports_activity_) activity_reporter_->prepare_heartbeat(request);
   }
   void apply_heartbeat(const pb::HeartbeatResponse& response) override {
     activity_reporter_->apply_heartbeat(response);
@@ -270,7 +271,8 @@ class TabletServer final : public Server, public TabletService {
             status.row_bytes,
             tablet.get_summary().origin_id,
             tablet.get_descriptor()->partition.subbucket.node,
-            tablet.get_summary().newest_schema_version};
+            tablet.get_summary().newest_schema_version,
+            status.disk_bytes - status.own_bytes};
   }
 
   pb::ServerCapacity get_capacity() const override {
@@ -400,7 +402,7 @@ class TabletServer final : public Server, public TabletService {
     size_t replica_bytes = 0;
     for (const auto& [tablet_id, tablet] : registry_.get_tablets()) {
       const StoreStatus status = tablet->get_store()->get_status();
-      total.disk_bytes += status.disk_bytes;
+      total.disk_bytes += status.own_bytes;
       total.history_bytes += status.history_bytes;
       total.file_count += status.file_count;
       total.rowset_count = std::max(total.rowset_count, status.rowset_count);
@@ -421,6 +423,7 @@ class TabletServer final : public Server, public TabletService {
 
   Environment& environment_;
   const Duration poll_interval_;
+  const bool reports_activity_;
   const std::function<size_t()> read_resident_bytes_;
   const std::function<size_t()> read_heap_bytes_;
   const std::function<void()> release_free_memory_;

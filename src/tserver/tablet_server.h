@@ -28,6 +28,8 @@ struct TabletServerOptions {
   ClusteredCopyOptions clustered_copies;
   /// Reads and writes that take this long are logged.
   Duration slow_request_threshold = SlowRequestLog::kDefaultThreshold;
+  /// The server sends its rows of the query history. Off only in the scenarios that do not read it.
+  bool reports_activity = false;
   /// Returns the resident size of the process. Null where that says nothing about this server, as
   /// in simulation.
   std::function<size_t()> read_resident_bytes;

@@ -72,6 +72,7 @@ void fit_process_to_limit(nyala::RealEnvironmentOptions& environment, size_t lim
 int main(int argc, char** argv) {
   nyala::TabletServerOptions options{
       .memory_limit_bytes = nyala::get_available_memory_bytes() / 4 * 3,
+      .reports_activity = true,
       .read_resident_bytes = nyala::read_resident_bytes};
 #ifdef NYALA_MIMALLOC
   options.storage.read_heap_bytes = nyala::read_heap_bytes;

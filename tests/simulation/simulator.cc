@@ -71,6 +71,7 @@ SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
       /*rack_count=*/0,       scenario.replication,        scenario.master,
       scenario.tablet_server, scenario.replica_directories};
   options.simulation.injects_faults = false;  // Until the fault phase.
+  options.tserver.reports_activity = true;
   return options;
 }
 

@@ -114,7 +114,7 @@ void sort_servers(pb::GetClusterStatusResponse& response) {
 
 void add_tablet_statistics(const TabletView& tablet, pb::TableStatistics& statistics) {
   statistics.set_row_count(statistics.row_count() + tablet.row_count);
-  statistics.set_disk_bytes(statistics.disk_bytes() + tablet.disk_bytes);
+  statistics.set_disk_bytes(statistics.disk_bytes() + tablet.disk_bytes - tablet.foreign_bytes);
   statistics.set_tablet_count(statistics.tablet_count() + 1);
   statistics.set_unreported_tablet_count(statistics.unreported_tablet_count() +
                                          !tablet.has_statistics);

@@ -1,9 +1,11 @@
 #include "master/console/console.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 
+#include "master/console/top_statements.h"
 #include "protocol/catalog_read_methods.h"
 #include "protocol/cluster_admin_methods.h"
 #include "protocol/console_methods.h"
@@ -51,6 +53,23 @@ pb::ListStatementsResponse mask_statements(pb::ListStatementsResponse response) 
   return response;
 }
 
+pb::GetClusterStatusRequest make_status_request() {
+  pb::GetClusterStatusRequest request;
+  request.set_includes_metrics(true);
+  return request;
+}
+
+/// `interval` is SINCE-UNTIL, in Unix seconds.
+std::optional<HistoryRange> parse_interval(std::string_view interval) {
+  const std::pair<std::string_view, std::string_view> bounds =
+      absl::StrSplit(interval, absl::MaxSplits('-', 1));
+  uint32_t since = 0;
+  uint32_t until = 0;
+  if (!absl::SimpleAtoi(bounds.first, &since) || !absl::SimpleAtoi(bounds.second, &until))
+    return std::nullopt;
+  return HistoryRange::cover_interval(since, until);
+}
+
 template <class Request, class Response>
 void serve_json(MasterClient& masters, ProtobufMethod<Request, Response> method,
                 const Request& request, HttpCallback on_response) {
@@ -63,10 +82,34 @@ void serve_json(MasterClient& masters, ProtobufMethod<Request, Response> method,
 }  // namespace
 
 Console::Console(Environment& environment, const ServerOptions& options, MasterClient& masters)
-    : masters_(masters),
+    : environment_(environment),
+      masters_(masters),
       local_address_(options.get_advertised_address()),
       rpc_client_(environment) {
   record_console(local_address_, options.http_address);
+  if (options.http_address.empty()) return;
+  environment.get_loop().start_timer(ChartHistory::kSampleInterval, [this] { sample_metrics(); });
+}
+
+void Console::sample_metrics() {
+  environment_.get_loop().start_timer(ChartHistory::kSampleInterval, [this] { sample_metrics(); });
+  masters_.send_call(
+      kGetClusterStatusMethod, make_status_request(), kQueryTimeout,
+      [this](Result<pb::GetClusterStatusResponse> status) {
+        if (!status) return;
+        pb::ListStatementsRequest request;
+        request.set_lists_only_gateways(true);
+        masters_.send_call(
+            kListStatementsMethod, request, kQueryTimeout,
+            [this, status = *std::move(status)](const Result<pb::ListStatementsResponse>& listed) {
+              if (!listed) return;
+              std::vector<const ChartHistory::ProcessMetrics*> processes;
+              for (const auto& server : status.servers()) processes.push_back(&server.metrics());
+              for (const auto& gateway : listed->gateways())
+                processes.push_back(&gateway.metrics());
+              charts_.add_sample(environment_.get_loop().get_monotonic_time(), processes);
+            });
+      });
 }
 
 void Console::record_console(const Address& master_address, const Address& http_address) {
@@ -111,9 +154,23 @@ void Console::serve_page(const std::string& path, HttpCallback on_response) {
   }
   if (path == "/api/consoles") return on_response(list_consoles());
   if (path == "/api/status") {
-    pb::GetClusterStatusRequest request;
-    request.set_includes_metrics(true);
-    return serve_json(masters_, kGetClusterStatusMethod, request, std::move(on_response));
+    return serve_json(masters_, kGetClusterStatusMethod, make_status_request(),
+                      std::move(on_response));
+  }
+  if (path == "/api/charts") {
+    const EventLoop& loop = environment_.get_loop();
+    return on_response(make_json_response(
+        encode_json(charts_.describe_charts(loop.get_monotonic_time(), loop.get_wall_time()))));
+  }
+  if (constexpr std::string_view kPrefix = "/api/history/"; path.starts_with(kPrefix)) {
+    const std::optional<HistoryRange> range = parse_interval(path.substr(kPrefix.size()));
+    if (!range)
+      return on_response({.status = 400, .body = "Expected SINCE-UNTIL in Unix seconds.\n"});
+    return fetch_top_statements(
+        environment_, masters_, *range,
+        [on_response = std::move(on_response)](const Result<pb::TopStatements>& top) mutable {
+          on_response(make_json_response(top.and_then(encode_json)));
+        });
   }
   if (path == "/api/statements") {
     return masters_.send_call(kListStatementsMethod, {}, kQueryTimeout,

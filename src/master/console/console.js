@@ -7,8 +7,11 @@ const REQUEST_TIMEOUT_MS = 3000;
 const MAX_DATA_AGE_MS = 5500;
 const MAX_LISTED_PROBLEM_COUNT = 20;
 const MAX_LISTED_STATEMENT_COUNT = 20;
-const CHART_WINDOW_MS = 5 * 60 * 1000;
 const MIN_CHART_WINDOW_MS = 30 * 1000;
+const DEFAULT_PERIOD_SECONDS = 300;
+// A longer period costs the masters more, and so is read less often.
+const MIN_HISTORY_INTERVAL_MS = 5000;
+const HISTORY_INTERVAL_MS_PER_SECOND = 15;
 
 function formatScaled(value, base, units) {
   let index = 0;
@@ -26,9 +29,9 @@ function formatUpperBound(count) {
 
 const formatBytes = (bytes) =>
   formatScaled(Math.round(bytes), 1024, [" B", " KiB", " MiB", " GiB", " TiB"]);
+const formatTime = (seconds) => formatScaled(seconds * 1000, 1000, [" ms", " s"]);
 // A server reports the percentile of an interval without requests as 0.
-const formatSeconds = (seconds) =>
-  seconds === 0 ? "no requests" : formatScaled(seconds * 1000, 1000, [" ms", " s"]);
+const formatSeconds = (seconds) => (seconds === 0 ? "no requests" : formatTime(seconds));
 const formatByteRate = (bytes) => `${formatBytes(bytes)}/s`;
 const formatAge = (ms) => (ms < 120000 ? `${Math.floor(ms / 1000)} s` : `${Math.floor(ms / 60000)} min`);
 const formatId = (id) => BigInt(id).toString(16).padStart(16, "0");
@@ -37,29 +40,30 @@ const getMetric = (server, name) => server.metrics.find((each) => each.name === 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const findMaximum = (values) => Math.max(0, ...values);
 
-// Each has a title, a metric, the function that combines the processes' values, and a formatter.
-const CHARTS = [
-  ["Rows written per second", "nyala_written_rows_total:rate", sumValues, formatCount],
-  ["Write p99, slowest server", "nyala_write_seconds:p99", findMaximum, formatSeconds],
-  ["SQL statements per second", "nyala_gateway_statement_seconds:rate", sumValues, formatRate],
-  ["SQL statement p99, slowest gateway", "nyala_gateway_statement_seconds:p99", findMaximum, formatSeconds],
-  ["Rows scanned per second", "nyala_scanned_rows_total:rate", sumValues, formatCount],
-  ["Scan request p99, slowest server", "nyala_scan_seconds:p99", findMaximum, formatSeconds],
-  ["Safe-time wait p99, slowest server", "nyala_safe_time_wait_seconds:p99", findMaximum, formatSeconds],
-  ["Memory", "nyala_memory_bytes", sumValues, formatBytes],
-  ["Old row versions", "nyala_history_bytes", sumValues, formatBytes],
-  ["Unflushed writes", "nyala_unflushed_bytes", sumValues, formatBytes],
-  ["Delta depth: most rowsets awaiting a merge", "nyala_merge_backlog", findMaximum, formatCount],
-  ["Most rowsets in one replica", "nyala_max_rowsets", findMaximum, formatCount],
-  ["Running scan requests", "nyala_running_scans", sumValues, formatCount],
-  ["Replica copy traffic", "nyala_copy_sent_bytes_total:rate", sumValues, formatByteRate],
-].map(([title, metric, combineValues, formatValue]) => ({
-  title, metric, combineValues, formatValue, samples: [],
-}));
+// The title and the formatter of each metric of chart_history.cc.
+const CHARTS = {
+  "nyala_gateway_statement_seconds:rate": ["SQL statements per second", formatRate],
+  "nyala_gateway_statement_seconds:p99": ["SQL statement p99, slowest gateway", formatSeconds],
+  "nyala_gateway_errors_total:rate": ["SQL errors and rejections per second", formatRate],
+  "nyala_scan_cpu_seconds_total:rate": ["CPUs used by scans", formatRate],
+  "nyala_written_rows_total:rate": ["Rows written per second", formatCount],
+  "nyala_write_seconds:p99": ["Write p99, slowest server", formatSeconds],
+  "nyala_scanned_rows_total:rate": ["Rows scanned per second", formatCount],
+  "nyala_scan_seconds:p99": ["Scan request p99, slowest server", formatSeconds],
+  "nyala_safe_time_wait_seconds:p99": ["Safe-time wait p99, slowest server", formatSeconds],
+  "nyala_memory_bytes": ["Memory", formatBytes],
+  "nyala_history_bytes": ["Old row versions", formatBytes],
+  "nyala_unflushed_bytes": ["Unflushed writes", formatBytes],
+  "nyala_merge_backlog": ["Delta depth: most rowsets awaiting a merge", formatCount],
+  "nyala_max_rowsets": ["Most rowsets in one replica", formatCount],
+  "nyala_running_scans": ["Running scan requests", formatCount],
+  "nyala_copy_sent_bytes_total:rate": ["Replica copy traffic", formatByteRate],
+};
 
 // `updateTime` is on the wall clock, which unlike performance.now() runs while the computer sleeps.
 const pageState = {
-  updateTime: Date.now(), error: null, consoles: [], downMasters: [], refreshNumber: 0, tableId: undefined,
+  updateTime: Date.now(), error: null, consoles: [], downMasters: [], refreshNumber: 0, showsTable: false,
+  charts: null, topStatements: [], historyHash: null, historyTime: 0,
 };
 
 function createElement(tag, className, ...children) {
@@ -88,7 +92,8 @@ function createLink(href, text) {
   return Object.assign(createElement("a", "", text), { href });
 }
 
-const createTableLink = (id, name) => createLink(`#table=${id}`, name);
+const makeTableHash = (table, name) => `#${new URLSearchParams({ table, name })}`;
+const createTableLink = (id, name) => createLink(makeTableHash(id, name), name);
 
 // Returns null until the master has told its console's address.
 function createConsoleLink(masterAddress) {
@@ -162,26 +167,112 @@ function drawTable(id, rows, columns) {
       createElement("tr", "", ...Object.values(columns).map((getCell) => createCell(getCell(row))))));
 }
 
-function drawChart(chart, processes, now) {
-  const value = chart.combineValues(processes.map((process) => getMetric(process, chart.metric)));
-  chart.samples = [...chart.samples.filter((old) => now - old.time < CHART_WINDOW_MS), { time: now, value }];
-  const windowMs = Math.max(MIN_CHART_WINDOW_MS, now - chart.samples[0].time);
-  const peak = findMaximum(chart.samples.map((sample) => sample.value));
-  // A period without data is a gap between two segments.
+const getChartWindowMs = ({ points }) => Math.max(MIN_CHART_WINDOW_MS, points[0]?.age_ms ?? 0);
+
+function drawChart(charts, index) {
+  const [title, formatValue] = CHARTS[charts.metrics[index]];
+  const windowMs = getChartWindowMs(charts);
+  const getX = (ageMs) => 100 - (100 * ageMs) / windowMs;
+  const peak = findMaximum(charts.points.map((point) => point.values[index]));
   const segments = [];
-  chart.samples.forEach((sample, index) => {
-    if (index === 0 || sample.time - chart.samples[index - 1].time > MAX_DATA_AGE_MS) segments.push([]);
-    segments.at(-1).push([100 - (100 * (now - sample.time)) / windowMs, 98 - (90 * sample.value) / (peak || 1)]);
-  });
-  const plot = createShape("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" },
+  for (const point of charts.points) {
+    if (point.follows_gap) segments.push([]);
+    segments.at(-1).push([getX(point.age_ms), 98 - (90 * point.values[index]) / (peak || 1)]);
+  }
+  const { since, until } = getPeriod();
+  const selection = isPeriodChosen() ? [createShape("rect", {
+    x: getX(charts.time_ms - 1000 * since), width: (100000 * Math.max(0, until - since)) / windowMs, height: 100,
+  })] : [];
+  const plot = createShape("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" }, ...selection,
     ...segments.flatMap((points) => [
       createShape("polygon", { points: [[points[0][0], 100], ...points, [points.at(-1)[0], 100]].join(" ") }),
       createShape("polyline", { points: points.join(" ") }),
     ]));
   const axis = createElement("div", "label axis",
-    createElement("span", "", `last ${Math.round(windowMs / 1000)} s`),
-    createElement("span", "", `peak: ${chart.formatValue(peak)}`));
-  return createPanel(chart.title, chart.formatValue(value), "", plot, axis);
+    createElement("span", "", `last ${formatAge(windowMs)}`),
+    createElement("span", "", `peak: ${formatValue(peak)}`));
+  return createPanel(title, formatValue(charts.points.at(-1)?.values[index] ?? 0), "", plot, axis);
+}
+
+// The address has the period, so that it survives a reload and can be passed on.
+const getParameter = (name) => new URLSearchParams(location.hash.slice(1)).get(name);
+const isPeriodChosen = () => getParameter("since") !== null;
+
+// Returns Unix seconds.
+function getPeriod() {
+  if (isPeriodChosen()) return { since: Number(getParameter("since")), until: Number(getParameter("until")) };
+  const until = Math.ceil(pageState.charts.time_ms / 1000);
+  return { since: until - Number(getParameter("last") ?? DEFAULT_PERIOD_SECONDS), until };
+}
+
+function choosePeriod(since, until) {
+  location.hash = new URLSearchParams({ since, until });
+}
+
+function chooseClickedPeriod(event) {
+  const box = event.target.closest("svg")?.getBoundingClientRect();
+  if (!box) return;
+  const ageMs = (getChartWindowMs(pageState.charts) * (box.right - event.clientX)) / box.width;
+  const minute = 60 * Math.floor((pageState.charts.time_ms - ageMs) / 60000);
+  choosePeriod(minute - 60, minute + 120);
+  document.getElementById("top-heading").scrollIntoView({ block: "center" });
+}
+
+function chooseTypedPeriod() {
+  const [since, until] = ["since", "until"].map((id) => Date.parse(document.getElementById(id).value) / 1000);
+  if (since >= 0 && until >= 0) choosePeriod(since, until);
+}
+
+function drawPeriod({ since_seconds: since, until_seconds: until }) {
+  document.getElementById("preset").value = isPeriodChosen() ? "" : getParameter("last") ?? DEFAULT_PERIOD_SECONDS;
+  for (const [id, seconds] of Object.entries({ since, until })) {
+    const input = document.getElementById(id);
+    const localTimeMs = 1000 * seconds - 60000 * new Date(1000 * seconds).getTimezoneOffset();
+    if (input !== document.activeElement) input.value = new Date(localTimeMs).toISOString().slice(0, 16);
+  }
+}
+
+function drawTopStatements() {
+  const order = document.getElementById("order").value;
+  const statements = pageState.topStatements.toSorted((left, right) => right[order] - left[order]);
+  drawTable("top", statements.slice(0, MAX_LISTED_STATEMENT_COUNT), {
+    Text: (statement) => [statement.query, "statement"],
+    User: ({ user_name: user, resource_group: group }) => (group ? `${user} (${group})` : user),
+    Calls: (statement) => formatCount(statement.call_count),
+    Errors: ({ error_count: count }) => [formatCount(count), count ? "bad" : ""],
+    "CPU time": (statement) => formatTime(statement.cpu_seconds),
+    "Total time": (statement) => formatTime(statement.total_seconds),
+    Waits: (statement) => formatTime(statement.wait_seconds),
+    Mean: (statement) => formatTime(statement.total_seconds / (statement.call_count || 1)),
+    "Slowest call": (statement) => formatTime(statement.max_seconds),
+    "Slowest server": (statement) => statement.slowest_server,
+  });
+}
+
+// Its failure does not make the page stale.
+async function refreshTopStatements() {
+  const { hash } = location;
+  const { since, until } = getPeriod();
+  const intervalMs = Math.max(MIN_HISTORY_INTERVAL_MS, (until - since) * HISTORY_INTERVAL_MS_PER_SECOND);
+  if (hash === pageState.historyHash && Date.now() - pageState.historyTime < intervalMs) return;
+  Object.assign(pageState, { historyHash: hash, historyTime: Date.now() });
+  let note = "Click a chart to see the statements that ended around that time.";
+  let statements = [];
+  try {
+    if (since >= until) throw new Error("The period must end after its start.");
+    const response = await fetch(makeUrl(`api/history/${since}-${until}`));
+    if (!response.ok) throw new Error(await response.text());
+    const top = await response.json();
+    if (hash === location.hash) drawPeriod(top);
+    statements = top.statements;
+    if (statements.length === 0) note = "No statement ended in this period.";
+  } catch (error) {
+    note = error.message;
+  }
+  if (hash !== location.hash) return;
+  pageState.topStatements = statements;
+  drawTopStatements();
+  updateText(document.getElementById("top-note"), note);
 }
 
 function drawSummary({ servers, health, open_scans: scans }) {
@@ -327,11 +418,12 @@ function drawStaleness() {
     `These figures are ${formatAge(ageMs)} old. ${pageState.error ?? "This master does not respond."}`;
 }
 
+// Without credentials in the address, which fetch refuses.
+const makeUrl = (path) => new URL(path, location.origin + location.pathname);
+
 // Returns null for status 404.
 async function fetchJson(path) {
-  // Without credentials in the address, which fetch refuses.
-  const url = new URL(path, location.origin + location.pathname);
-  const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
+  const response = await fetch(makeUrl(path), { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) }).catch(() => {
     throw new Error("This master does not respond.");
   });
   if (response.status === 404) return null;
@@ -340,15 +432,27 @@ async function fetchJson(path) {
   return response.json();
 }
 
+// A rewrite gives a table another ID and a rename another name, so the address has both.
+async function fetchTable(id, name) {
+  let table = await fetchJson(`api/tables/${id}`);
+  if (table === null) {
+    const { tables } = await fetchJson("api/tables");
+    id = tables.find((entry) => entry.table.name === name)?.table.table_id;
+    table = id === undefined ? null : await fetchJson(`api/tables/${id}`);
+  }
+  return table && { ...table, id };
+}
+
 function drawPage(status, activity, details, showsTable) {
-  const now = Date.now();
+  const { charts } = pageState;
   updateText(document.getElementById("cluster"), `cluster ${formatId(status.cluster_id)}`);
-  updateChildren(document.getElementById("charts"),
-    ...CHARTS.map((chart) => drawChart(chart, [...status.servers, ...activity.gateways], now)));
+  updateChildren(document.getElementById("charts"), ...charts.metrics.map((_, index) => drawChart(charts, index)));
   drawProblems(status.problems.map((each) => [each.description, each.is_critical ? "bad" : "warning"]));
   document.getElementById("overview").hidden = showsTable;
   document.getElementById("table-page").hidden = !showsTable;
+  if (showsTable && details) location.replace(makeTableHash(details.id, details.name));
   if (showsTable) return drawTablePage(details);
+  refreshTopStatements();
   drawSummary(status);
   drawStatements(activity.statements, status.masters);
   drawTables(status, details.tables);
@@ -358,19 +462,21 @@ function drawPage(status, activity, details, showsTable) {
 async function refreshPage() {
   const refreshNumber = ++pageState.refreshNumber;
   const isSuperseded = () => refreshNumber !== pageState.refreshNumber;
-  const tableId = /^#table=(\d+)$/.exec(location.hash)?.[1];
+  const showsTable = /^\d+$/.test(getParameter("table"));
   try {
-    const [status, activity, details] = await Promise.all([
+    const [status, activity, details, charts] = await Promise.all([
       fetchJson("api/status"),
       fetchJson("api/statements"),
-      fetchJson(tableId ? `api/tables/${tableId}` : "api/tables"),
+      showsTable ? fetchTable(getParameter("table"), getParameter("name")) : fetchJson("api/tables"),
+      fetchJson("api/charts"),
       fetchJson("api/consoles").then((response) => (pageState.consoles = response.consoles)),
     ]);
     if (isSuperseded()) return;
     pageState.downMasters = status.masters.filter((each) => !each.is_live).map((each) => each.member.address);
-    drawPage(status, activity, details, tableId !== undefined);
-    if (tableId !== pageState.tableId) scrollTo(0, 0);
-    Object.assign(pageState, { updateTime: Date.now(), error: null, tableId });
+    pageState.charts = charts;
+    drawPage(status, activity, details, showsTable);
+    if (showsTable !== pageState.showsTable) scrollTo(0, 0);
+    Object.assign(pageState, { updateTime: Date.now(), error: null, showsTable });
   } catch (error) {
     if (isSuperseded()) return;
     pageState.error = error.message;
@@ -380,5 +486,9 @@ async function refreshPage() {
 }
 
 addEventListener("hashchange", refreshPage);
+document.getElementById("charts").addEventListener("click", chooseClickedPeriod);
+document.getElementById("preset").addEventListener("change", ({ target }) => (location.hash = `last=${target.value}`));
+document.getElementById("order").addEventListener("change", drawTopStatements);
+for (const id of ["since", "until"]) document.getElementById(id).addEventListener("change", chooseTypedPeriod);
 setInterval(drawStaleness, 500);
 refreshPage();

@@ -50,13 +50,14 @@ pb::ReportGatewayResponse RunningStatements::apply_report(const ClusterView& vie
   return response;
 }
 
-Result<pb::ListStatementsResponse> RunningStatements::list_statements(const ClusterView& view) {
+Result<pb::ListStatementsResponse> RunningStatements::list_statements(
+    const ClusterView& view, const pb::ListStatementsRequest& request) {
   RETURN_IF_ERROR(check_reports_are_complete(view));
   remove_silent_gateways(view);
   pb::ListStatementsResponse response;
   auto& statements = *response.mutable_statements();
   for (const Gateway& gateway : gateways_ | std::views::values) {
-    statements.MergeFrom(gateway.report.statements());
+    if (!request.lists_only_gateways()) statements.MergeFrom(gateway.report.statements());
     pb::ListStatementsResponse::Gateway& listed = *response.add_gateways();
     listed.set_address(gateway.report.address());
     *listed.mutable_metrics() = gateway.report.metrics();

@@ -12,7 +12,8 @@ class RunningStatements {
   pb::ReportGatewayResponse apply_report(const ClusterView& view,
                                          const pb::ReportGatewayRequest& report);
   /// These two fail with kUnavailable while a new leading master waits for reports.
-  Result<pb::ListStatementsResponse> list_statements(const ClusterView& view);
+  Result<pb::ListStatementsResponse> list_statements(const ClusterView& view,
+                                                     const pb::ListStatementsRequest& request);
   Result<pb::CancelStatementResponse> cancel_statement(const ClusterView& view,
                                                        const std::string& id);
   /// Appends a warning for each live gateway that reports a skipped statement of the DDL log.

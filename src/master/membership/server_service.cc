@@ -411,9 +411,9 @@ void ServerService::process_gateway_report(const pb::ReportGatewayRequest& reque
   reply(statements_.apply_report(coordinator_.get_view(), request));
 }
 
-void ServerService::list_statements(const pb::ListStatementsRequest&,
+void ServerService::list_statements(const pb::ListStatementsRequest& request,
                                     Reply<pb::ListStatementsResponse> reply) {
-  reply(statements_.list_statements(coordinator_.get_view()));
+  reply(statements_.list_statements(coordinator_.get_view(), request));
 }
 
 void ServerService::cancel_statement(const pb::CancelStatementRequest& request,

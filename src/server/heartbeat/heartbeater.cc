@@ -284,6 +284,7 @@ void Heartbeater::add_tablet_statistics(pb::HeartbeatRequest& request, TabletId 
   statistics.set_pinned_bytes(summary.pinned_bytes);
   statistics.set_applied_bytes(summary.applied_bytes);
   statistics.set_row_bytes(summary.row_bytes);
+  statistics.set_foreign_bytes(summary.foreign_bytes);
 }
 
 void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {

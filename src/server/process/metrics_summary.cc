@@ -1,6 +1,7 @@
 #include "server/process/metrics_summary.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 namespace nyala {
@@ -19,8 +20,11 @@ double estimate_p99(const Histogram& previous, const Histogram& current) {
     counts[bucket.upper_bound] =
         static_cast<double>(bucket.cumulative_count - old_bucket.cumulative_count);
   }
-  const double estimate = estimate_quantile(counts, 0.99);
+  double estimate = estimate_quantile(counts, 0.99);
   if (estimate == 0) return 0;
+  // The last bucket has no upper bound, so only the sum shows its values.
+  if (std::next(counts.rbegin())->second < 0.99 * counts.rbegin()->second)
+    estimate = std::nextafter(estimate, HUGE_VAL);
   // The sum of the estimate's bucket, and the most by which the other buckets make it wrong.
   double bucket_sum = current.sample_sum - previous.sample_sum;
   double max_error = 0;
@@ -56,6 +60,7 @@ std::vector<pb::Metric> MetricsSummary::summarize_metrics(const MetricRegistry& 
   for (prometheus::MetricFamily& family : registry.Collect()) {
     if (family.metric.empty()) continue;
     prometheus::ClientMetric& metric = family.metric.front();
+    if (family.type == prometheus::MetricType::Counter && !metric.label.empty()) continue;
     if (family.type == prometheus::MetricType::Gauge) {
       for (const prometheus::ClientMetric& gauge : family.metric) {
         add_metric(gauge.label.empty() ? family.name : family.name + ':' + gauge.label[0].value,

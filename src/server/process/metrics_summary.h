@@ -17,9 +17,9 @@ class MetricsSummary {
   /// Longer than the console's polling interval, so that a page misses no request.
   static constexpr Duration kWindow = std::chrono::seconds(10);
 
-  /// Returns each gauge as NAME or NAME:LABEL, each counter as NAME:rate, and each histogram as
-  /// NAME:rate and NAME:p99. Rates are per second. They cover the time since the latest call that
-  /// is kWindow old, or else since the first, which returns only gauges.
+  /// Returns each gauge as NAME or NAME:LABEL, each counter without labels as NAME:rate, and each
+  /// histogram as NAME:rate and NAME:p99. Rates are per second. They cover the time since the
+  /// latest call that is kWindow old, or else since the first, which returns only gauges.
   std::vector<pb::Metric> summarize_metrics(const MetricRegistry& registry, MonotonicTime now);
 
  private:

@@ -35,7 +35,7 @@ TEST_F(MetricsSummaryTest, rate_of_periodic_requests_is_the_same_in_every_report
 }
 
 TEST_F(MetricsSummaryTest, p99_of_a_slow_request_among_fast_ones_is_its_time) {
-  for (const double seconds : {0.3, 1.0, 4.5}) {
+  for (const double seconds : {0.3, 1.0, 4.5, 300.0, 1e5}) {
     for (int second = 0; second < 10; ++second) take_report();
     EXPECT_EQ(take_report().at("latency:p99"), 0);
     for (int count = 0; count < 20; ++count) latency_.Observe(0.001);
@@ -47,7 +47,7 @@ TEST_F(MetricsSummaryTest, p99_of_a_slow_request_among_fast_ones_is_its_time) {
 TEST_F(MetricsSummaryTest, p99_ignores_a_rare_request_beyond_the_last_bucket) {
   take_report();
   for (int count = 0; count < 1000; ++count) latency_.Observe(0.001);
-  latency_.Observe(1000);
+  latency_.Observe(1e5);
   EXPECT_NEAR(take_report().at("latency:p99"), 0.001, 0.0005);
 }
 

@@ -55,6 +55,11 @@ void FileUsage::add_rowset(const RowsetEntry& rowset, const StoredRowset& stored
   directory_bytes_ += stored.metadata_bytes;
   const auto add_usage = [&](const StoredRowset::Usage& usage) {
     const auto& [file, size_bytes, expires_at] = usage;
+    // Half of the latest rows are this tablet's. The history may be from any earlier split.
+    if (rowset.is_inherited) {
+      const bool is_history = expires_at || rowset.retired_at <= kMaxTimestamp;
+      get_entry(file).foreign_bytes += is_history ? size_bytes : size_bytes / 2;
+    }
     if (expires_at) {
       add_history(file, size_bytes, expires_at, retained);
     } else if (rowset.retired_at <= kMaxTimestamp) {
@@ -84,6 +89,10 @@ void FileUsage::compute_totals() {
   for (const auto& [number, entry] : files_) {
     disk_bytes_ += entry.file->size_bytes;
     live_bytes += entry.get_live_bytes();
+    const double foreign_share = static_cast<double>(entry.foreign_bytes) /
+                                 static_cast<double>(std::max<uint64_t>(entry.get_live_bytes(), 1));
+    own_bytes_ +=
+        static_cast<uint64_t>((1 - foreign_share) * static_cast<double>(entry.file->size_bytes));
   }
   is_store_sparse_ =
       static_cast<double>(live_bytes) < kMinStoreLiveShare * static_cast<double>(disk_bytes_);

@@ -26,8 +26,9 @@ class FileUsage {
   size_t get_file_count() const { return files_.size(); }
   uint64_t get_disk_bytes() const { return disk_bytes_; }
   uint64_t get_history_bytes() const { return history_bytes_; }
-  /// See StoreStatus.
+  /// See StoreStatus for these two.
   uint64_t get_row_bytes() const { return row_bytes_; }
+  uint64_t get_own_bytes() const { return own_bytes_; }
   /// Returns the size of the history that is kept only for timestamps before the flush's horizon.
   uint64_t get_leased_bytes() const { return leased_bytes_; }
   /// Returns the size of other history that a flush with `horizon` would discard or thin, at least.
@@ -56,6 +57,8 @@ class FileUsage {
     /// History within the window, all of which has expired once the horizon reaches expires_at.
     uint64_t expiring_bytes = 0;
     Timestamp expires_at;
+    /// The part of the live bytes that a split has given to other tablets too.
+    uint64_t foreign_bytes = 0;
   };
 
   bool is_mostly_unreferenced(const Entry& entry) const;
@@ -68,6 +71,7 @@ class FileUsage {
   uint64_t directory_bytes_ = 0;
   uint64_t history_bytes_ = 0;
   uint64_t row_bytes_ = 0;
+  uint64_t own_bytes_ = 0;
   uint64_t disk_bytes_ = 0;
   uint64_t reclaimable_bytes_ = 0;
   uint64_t irreducible_bytes_ = 0;

@@ -147,3 +147,26 @@ def test_small_tables_are_split_for_bulk_loads(create_cluster, tmp_path):
             summary = connection.execute(f"SELECT count(*), sum(id) FROM {name}").fetchone()
             assert summary == (row_count, sum(range(row_count)))
         assert count_tablets(cluster, "small") == 1
+
+
+def test_a_split_does_not_multiply_the_size_of_a_table(create_cluster):
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    session.execute(
+        "CREATE TABLE t (id int PRIMARY KEY, body text) WITH (tablets = 1, history_window = '1h')"
+    )
+    session.execute("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, 100000) n")
+
+    def measure_size(tablet_count):
+        session.execute(f"ALTER TABLE t SET (tablets = {tablet_count})")
+
+        def find_size():
+            [table] = json.loads(cluster.run_command("tables", "--json").stdout)["tables"]
+            statistics = table["statistics"]
+            reported_count = statistics["tablet_count"] - statistics["unreported_tablet_count"]
+            return reported_count == tablet_count and statistics["disk_bytes"]
+
+        return wait_until(find_size)
+
+    # The first split flushes the rows, which have 1.6 MB of random digits.
+    assert 1_500_000 < measure_size(8) < 7_000_000

@@ -115,13 +115,16 @@ def test_the_page_of_a_failed_master_is_stale_and_links_to_the_others(
 def test_the_page_recovers_with_its_master(create_cluster, open_console):
     cluster = create_cluster(masters=1)
     page = open_console(cluster)
+    wait_until(lambda: page.evaluate_all("#charts polyline", "node.tagName"))
     cluster.pause_nodes("master-0")
+    pause_time = page.call_method("evaluate", "Date.now()")
     page.wait_for_badge("stale")
-    is_gap = "Date.now() - pageState.updateTime > MAX_DATA_AGE_MS"
+    is_gap = f"Date.now() - {pause_time} > MAX_DATA_AGE_MS"
     wait_until(lambda: page.call_method("evaluate", is_gap))
     cluster.resume_nodes("master-0")
     page.wait_for_badge("healthy")
-    assert min(page.evaluate_all("#charts svg", "node.querySelectorAll('polyline').length")) > 1
+    segment_count = "node.querySelectorAll('polyline').length"
+    wait_until(lambda: min(page.evaluate_all("#charts svg", segment_count)) > 1)
     assert page.evaluate_all("#stale", "node.hidden") == [True]
 
 
@@ -307,3 +310,62 @@ def test_range_bounds_show_infinities_and_the_time_zone(create_cluster, open_con
     page.call_method("click", "#tables a")
     tablets = wait_until(lambda: page.get_rows("tablets"))
     assert tablets[0][3] == "[2026-01-01 00:00:00+00, infinity)"
+
+
+def test_a_click_on_a_chart_lists_the_statements_of_that_time(create_cluster, open_console):
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    session.execute("SELECT pg_sleep(0.2), 'secret' AS \"<b>\"")
+    page = open_console(cluster)
+
+    def get_error_peak():
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            session.execute("SELECT * FROM absent")
+        return re.search(r"SQL errors.*?peak: ([\d.]+)", page.get_text("#charts"))[1]
+
+    wait_until(lambda: get_error_peak() != "0")
+    point_count = page.call_method("evaluate", "pageState.charts.points.length")
+    page.call_method("click", "#charts svg", {"position": {"x": 250, "y": 30}})
+    page.call_method("reload")
+    page.wait_for_badge("healthy")
+    assert page.call_method("evaluate", "pageState.charts.points.length") >= point_count
+    assert page.evaluate_all("#charts rect", "node.tagName") == ["rect"] * 16
+
+    page.call_method("selectOption", "#order", "max_seconds")
+    rows = wait_until(lambda: len(page.get_rows("top")) == 2 and page.get_rows("top"))
+    assert ['SELECT pg_sleep(?), ? AS "<b>"', "postgres", "1", "0"] in [row[:4] for row in rows]
+    page.call_method("selectOption", "#order", "error_count")
+    assert page.get_rows("top")[0][0] == "SELECT * FROM absent"
+
+    page.call_method("fill", "#since", "2001-01-01T00:00")
+    page.call_method("fill", "#until", "2001-01-02T00:00")
+    wait_until(lambda: page.get_text("#top-note") == "No statement ended in this period.")
+    page.call_method("selectOption", "#preset", "86400")
+    wait_until(lambda: page.get_rows("top"))
+
+
+def test_a_statement_is_whole_and_legible_on_a_phone(create_cluster, open_console):
+    cluster = create_cluster(masters=1, tservers=1)
+    page = open_console(cluster)
+    page.call_method("setViewportSize", {"width": 390, "height": 800})
+    session = cluster.open_connection()
+    session.pgconn.send_query(rb"SELECT pg_sleep(600), 'C:\' AS directory, E'\'' AS quote")
+    [row] = wait_until(lambda: page.get_rows("statements"))
+    assert row[3] == "SELECT pg_sleep(?), ? AS directory, E? AS quote"
+    assert min(page.evaluate_all("#statements .statement", "node.clientWidth")) > 250
+    assert page.call_method("evaluate", "document.documentElement.scrollWidth") == 390
+
+
+def test_a_table_page_follows_a_rewrite_and_a_rename(create_cluster, open_console):
+    cluster = create_cluster(masters=1, tservers=1)
+    session = cluster.open_connection()
+    session.execute('CREATE TABLE "a&b" (id int PRIMARY KEY, n int)')
+    page = open_console(cluster)
+    page.call_method("click", "#tables a")
+    wait_until(lambda: page.get_text("#table-name") == "a&b")
+    session.execute('ALTER TABLE "a&b" RENAME TO c')
+    wait_until(lambda: page.get_text("#table-name") == "c")
+    session.execute("ALTER TABLE c ALTER n TYPE text")
+    wait_until(lambda: ["n", "text", "yes", ""] in page.get_rows("columns"))
+    session.execute("DROP TABLE c")
+    wait_until(lambda: page.get_text("#table-name") == "This table does not exist")

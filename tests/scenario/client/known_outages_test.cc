@@ -107,8 +107,8 @@ TEST_F(KnownOutageTest, known_bug_disks_that_fill_during_a_split_stop_its_tablet
   EXPECT_EQ(read_counts(), make_counts(0, 10, 1));
 }
 
-// journal/bugs/open/linked-files-count-twice.md
-TEST_F(KnownOutageTest, known_bug_linked_files_count_twice) {
+// journal/bugs/fixed/splits/linked-files-count-twice.md
+TEST_F(KnownOutageTest, linked_files_count_once) {
   start_cluster(make_count_table(1));
   increment_rows(0, 20'000);
   const auto fetch_table_bytes = [&] {
@@ -125,7 +125,7 @@ TEST_F(KnownOutageTest, known_bug_linked_files_count_twice) {
   const uint64_t final_bytes = fetch_table_bytes();
   ASSERT_GT(final_bytes, 0);
   // Each of the three generations of successors rewrites the rows, and the history keeps them all.
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_bytes, 5 * final_bytes), "max_bytes");
+  EXPECT_LT(max_bytes, 5 * final_bytes);
 }
 
 // journal/bugs/fixed/producers/file-errors-lose-removed-records.md

@@ -12,7 +12,10 @@ constexpr std::chrono::seconds kStartTime = 1000h;
 
 class QueryHistoryTest : public ClientTest {
  protected:
-  QueryHistoryTest() { cluster_options_.master_count = 3; }
+  QueryHistoryTest() {
+    cluster_options_.master_count = 3;
+    cluster_options_.tserver.reports_activity = true;
+  }
 
   static HistoryRow make_row(const std::string& query, Duration time = 1us) {
     const uint64_t id = compute_query_id(query);

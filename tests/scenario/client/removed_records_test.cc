@@ -81,7 +81,7 @@ class RemovedRecordsTest : public ClientTest, public testing::WithParamInterface
     request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
     check_ok(masters.run_call(kSetServerModeMethod, request, 1min));
     const auto is_empty = [&](const pb::ServerStatus& server) {
-      return server.address() == node.get_address() &&
+      return server.address() == node.get_address() && !server.has_timestamp_replica() &&
              server.replica_count() + server.uncopied_archive_count() == 0;
     };
     const MonotonicTime deadline = get_time() + 2min;

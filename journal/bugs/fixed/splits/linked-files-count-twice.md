@@ -6,9 +6,11 @@
 
 **Cause.** Each tablet reports the size of its files. A parent and its successors share them by hard links, until merges have rewritten the successors' rows.
 
-**Options, none built.** Placement needs the present figure, because a move copies every file. So a second figure is needed in the store's status and in the heartbeat.
+**Options.** Placement needs the present figure, because a move copies every file. So a second figure is needed in the store's status and in the heartbeat.
 Dividing by the link count needs a call that the file system interface lacks. Halving the inherited files is wrong once the sibling has merged or moved.
 
 Dividing by the number of tablets that descend from a file's writer needs that writer's depth, which the manifest lacks: a rowset only has a flag, and the history retains files of several generations.
 
-**Test.** `known_bug_linked_files_count_twice` in `tests/scenario/client/known_outages_test.cc`. While one tablet becomes eight, the table shows 7.8 times its final size.
+**Fix.** `StoreStatus::own_bytes` counts half of an inherited rowset that is still current, and none of a replaced one. That is the size of the table, but not exactly the use of the disk.
+
+**Test.** `linked_files_count_once` in `tests/scenario/client/known_outages_test.cc`. While one tablet becomes eight, the table showed 7.8 times its final size.
