@@ -36,21 +36,23 @@ void ExchangeService::handle_run_task(const SharedBytes& encoded, RpcResponder r
 }
 
 void ExchangeService::queue_task(const TaskCallHandle& call, size_t retry_bytes) {
+  const bool is_heavy = resources_.outputs.has_heavy_output(call->request.attempt_id);
   const auto memory = std::make_shared<TaskMemory>(
       scheduler_,
       PermitOptions{.call_token = call->call_token,
                     .arrival_time = call->attempt_start_time,
-                    .max_light_cpu_time = kMaxLightTaskCpuTime,
+                    .max_light_cpu_time = is_heavy ? Duration() : kMaxLightTaskCpuTime,
                     .retry_bytes = std::min(retry_bytes, get_max_task_bytes(scheduler_)),
                     .request_bytes = call->request_bytes,
                     .waits_for_inputs = true});
   const bool has_sources = std::ranges::any_of(
       call->request.inputs, [](const TaskInput& input) { return !input.sources.empty(); });
+  const size_t fetch_count = is_heavy ? InputLoader::get_heavy_fetch_count(scheduler_) : 1;
   const Result<bool> is_reserved = memory->get_permit()->reserve_memory(
-      has_sources ? InputLoader::kFetchBytes : kMinReservationBytes,
-      [=, this] { load_task(call, memory); });
+      has_sources ? fetch_count * InputLoader::kFetchBytes : kMinReservationBytes,
+      [=, this] { load_task(call, memory, fetch_count); });
   if (!is_reserved) return call->responder.send_error(is_reserved.error());
-  if (*is_reserved) load_task(call, memory);
+  if (*is_reserved) load_task(call, memory, fetch_count);
 }
 
 void ExchangeService::handle_task_error(const TaskCallHandle& call, const TaskMemory& memory,
@@ -63,8 +65,8 @@ void ExchangeService::handle_task_error(const TaskCallHandle& call, const TaskMe
 }
 
 void ExchangeService::load_task(const TaskCallHandle& call,
-                                const std::shared_ptr<TaskMemory>& memory) {
-  std::make_shared<InputLoader>(environment_, resources_.outputs, peers_, memory)
+                                const std::shared_ptr<TaskMemory>& memory, size_t fetch_count) {
+  std::make_shared<InputLoader>(environment_, resources_.outputs, peers_, memory, fetch_count)
       ->load_inputs(call->request, [=, this](InputLoader::Outcome outcome) {
         if (!outcome.failed_source.empty()) {
           return call->responder.send_response(encode_message(RunTaskResponse{

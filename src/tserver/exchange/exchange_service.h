@@ -31,7 +31,8 @@ class ExchangeService {
   void handle_retain_outputs(const SharedBytes& encoded, RpcResponder responder);
   /// See PermitOptions for `retry_bytes`.
   void queue_task(const TaskCallHandle& call, size_t retry_bytes);
-  void load_task(const TaskCallHandle& call, const std::shared_ptr<TaskMemory>& memory);
+  void load_task(const TaskCallHandle& call, const std::shared_ptr<TaskMemory>& memory,
+                 size_t fetch_count);
   void start_task(const TaskCallHandle& call, LoadedTask task);
   /// Queues the task again if it has outgrown its reservation, and otherwise sends `error`.
   void handle_task_error(const TaskCallHandle& call, const TaskMemory& memory, const Error& error);

@@ -10,9 +10,17 @@ constexpr Duration kCancellationCheckInterval = std::chrono::milliseconds(100);
 
 }  // namespace
 
+size_t InputLoader::get_heavy_fetch_count(const WorkScheduler& scheduler) {
+  return std::clamp<size_t>(get_max_task_bytes(scheduler) / 16 / kFetchBytes, 1, kMaxRunningCount);
+}
+
 InputLoader::InputLoader(Environment& environment, OutputStore& store, PeerFetcher& peers,
-                         std::shared_ptr<TaskMemory> memory)
-    : environment_(environment), store_(store), peers_(peers), memory_(std::move(memory)) {}
+                         std::shared_ptr<TaskMemory> memory, size_t fetch_count)
+    : environment_(environment),
+      store_(store),
+      peers_(peers),
+      memory_(std::move(memory)),
+      reserved_fetch_count_(fetch_count) {}
 
 void InputLoader::load_inputs(const RunTaskRequest& request, DoneCallback on_done) {
   on_done_ = std::move(on_done);
@@ -49,12 +57,12 @@ void InputLoader::schedule_cancellation_check() {
 }
 
 bool InputLoader::try_reserve_fetch() {
-  if (running_count_ < reserved_fetch_count_) return true;
+  if (running_count_ < reserved_fetch_count_ + spare_fetch_count_) return true;
   if (running_count_ == kMaxRunningCount ||
       !memory_->get_permit()->try_add_spare_bytes(kFetchBytes)) {
     return false;
   }
-  ++reserved_fetch_count_;
+  ++spare_fetch_count_;
   return true;
 }
 
@@ -124,7 +132,7 @@ void InputLoader::fail_load(Error error, Address failed_source) {
 void InputLoader::finish_load(Outcome outcome) {
   if (cancellation_timer_) environment_.get_loop().cancel_timer(cancellation_timer_);
   inputs_.clear();
-  memory_->get_permit()->remove_spare_bytes((reserved_fetch_count_ - 1) * kFetchBytes);
+  memory_->get_permit()->remove_spare_bytes(spare_fetch_count_ * kFetchBytes);
   memory_.reset();
   std::exchange(on_done_, nullptr)(std::move(outcome));
 }

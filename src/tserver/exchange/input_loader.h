@@ -25,10 +25,14 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   /// The memory of one fetch: its response and a decoded run.
   static constexpr size_t kFetchBytes = 4 << 20;
 
-  /// `memory` gets the decoded runs, and its reservation must cover one fetch. Further fetches run
-  /// beside that one only with spare memory.
+  /// The fetches that a heavy task reserves. It seldom finds spare memory, and with one fetch at a
+  /// time it would hold its inputs several times as long.
+  static size_t get_heavy_fetch_count(const WorkScheduler& scheduler);
+
+  /// `memory` gets the decoded runs, and its reservation must cover `fetch_count` fetches. Further
+  /// ones run beside those only with spare memory.
   InputLoader(Environment& environment, OutputStore& store, PeerFetcher& peers,
-              std::shared_ptr<TaskMemory> memory);
+              std::shared_ptr<TaskMemory> memory, size_t fetch_count);
 
   /// `on_done` may run inside this call. It gets kCancelled if the permit is cancelled.
   void load_inputs(const RunTaskRequest& request, DoneCallback on_done);
@@ -63,7 +67,8 @@ class InputLoader : public std::enable_shared_from_this<InputLoader> {
   std::deque<Read> queued_reads_;
   /// The fetches and decodings that are in progress.
   size_t running_count_ = 0;
-  size_t reserved_fetch_count_ = 1;
+  const size_t reserved_fetch_count_;
+  size_t spare_fetch_count_ = 0;
   TimerId cancellation_timer_;
   /// Null once the load has ended.
   DoneCallback on_done_;

@@ -1,5 +1,7 @@
 #include "tserver/exchange/output_store.h"
 
+#include <algorithm>
+
 namespace nyala {
 
 void OutputStore::add_output(AttemptId attempt_id, MonotonicTime attempt_start_time, TaskId task_id,
@@ -13,6 +15,14 @@ MonotonicTime OutputStore::get_start_time(AttemptId attempt_id) const {
   const auto attempt = attempts_.find(attempt_id);
   return attempt != attempts_.end() ? attempt->second.start_time
                                     : environment_.get_loop().get_monotonic_time();
+}
+
+bool OutputStore::has_heavy_output(AttemptId attempt_id) const {
+  const auto attempt = attempts_.find(attempt_id);
+  return attempt != attempts_.end() &&
+         std::ranges::any_of(attempt->second.outputs, [](const auto& entry) {
+           return entry.second->get_fetch_permit()->get_cpu_time() >= Permit::kMaxMediumCpuTime;
+         });
 }
 
 Result<OutputStore::OutputHandle> OutputStore::find_output(AttemptId attempt_id,

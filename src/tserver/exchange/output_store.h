@@ -20,6 +20,8 @@ class OutputStore {
                   OutputHandle output);
   /// Returns the current time for an attempt without outputs.
   MonotonicTime get_start_time(AttemptId attempt_id) const;
+  /// True if an output of the attempt has cost Permit::kMaxMediumCpuTime.
+  bool has_heavy_output(AttemptId attempt_id) const;
   /// kNotFound if it has expired, or if the server has restarted.
   Result<OutputHandle> find_output(AttemptId attempt_id, TaskId task_id) const;
   void retain_outputs(const RetainOutputsRequest& request);

@@ -64,8 +64,9 @@ bool MemoryPool::has_room(Account account, size_t size_bytes) const {
   const size_t account_bytes = get_counted_bytes(account) + size_bytes;
   // Responses count as heavy, except those that only lighter work can have produced.
   const size_t excess_bytes = response_bytes_ - std::min(response_bytes_, limit_bytes_ / 2);
-  if (account != Account::kHeavy && account_bytes + excess_bytes <= limit_bytes_ / 8) return true;
-  return account != Account::kMedium &&
+  if (account != Account::kHeavy && account_bytes + excess_bytes <= get_share_bytes(account))
+    return true;
+  return (account == Account::kLight || account == Account::kHeavy) &&
          sum_counted_bytes() + response_bytes_ + size_bytes <= capacity_bytes_ &&
          (account == Account::kLight || account_bytes + response_bytes_ <= limit_bytes_ / 2);
 }
@@ -79,7 +80,7 @@ bool MemoryPool::try_grant(Holder& holder, const Reservation& reservation) {
   const size_t size_bytes = reservation.size_bytes;
   const AccountState& heavy = get_state(Account::kHeavy);
   Account account = reservation.account;
-  if (account == Account::kMedium && !has_room(account, size_bytes) && heavy.waiters.empty()) {
+  if (account != Account::kLight && !has_room(account, size_bytes) && heavy.waiters.empty()) {
     account = Account::kHeavy;
   }
   // A series of overcommitted holders must not accumulate responses that no client reads.
@@ -104,7 +105,8 @@ void MemoryPool::update_holder(Holder& holder, Account account, size_t used_byte
 }
 
 Result<bool> MemoryPool::reserve_bytes(Holder& holder, Reservation reservation) {
-  if (reservation.size_bytes > limit_bytes_ / 8) reservation.account = Account::kHeavy;
+  if (reservation.size_bytes > get_share_bytes(reservation.account))
+    reservation.account = Account::kHeavy;
   Lock lock(mutex_);
   NYALA_CHECK(holder.granted_bytes_ == 0, "granted_bytes={}", holder.granted_bytes_);
   std::multimap<MonotonicTime, Waiter>& waiters = get_state(reservation.account).waiters;

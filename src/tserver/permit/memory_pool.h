@@ -13,9 +13,10 @@
 
 namespace nyala {
 
-/// Has three accounts. The heavy one gets half of the limit, and one of its holders may exceed
-/// that, which ensures progress. The medium one gets an eighth, and the light one the rest, but at
-/// least an eighth. So no holder waits for one of a heavier account. Thread-safe.
+/// Has four accounts. The heavy one gets half of the limit, and one of its holders may exceed that,
+/// which ensures progress. That of tasks gets a sixteenth, the medium one an eighth, and the light
+/// one the rest, but at least an eighth. So no holder waits for one of a heavier account.
+/// Thread-safe.
 ///
 /// A holder waits only once, while it has no memory. If it later needs more than is free, it must
 /// release everything and start again with a larger reservation. That excludes deadlocks.
@@ -25,8 +26,8 @@ class MemoryPool {
   /// A holder may exceed its grant by this much, whatever the others use.
   static constexpr size_t kToleratedGrowthBytes = 256 << 10;
 
-  enum class Account : uint8_t { kLight, kMedium, kHeavy };
-  static constexpr size_t kAccountCount = 3;
+  enum class Account : uint8_t { kLight, kMedium, kTask, kHeavy };
+  static constexpr size_t kAccountCount = 4;
 
   /// It counts with the greater of its two sizes. Only MemoryPool accesses it.
   class Holder {
@@ -46,7 +47,8 @@ class MemoryPool {
 
   struct Reservation {
     size_t size_bytes = 0;
-    /// One above an eighth of the limit is heavy in any case. A medium one may get heavy memory.
+    /// One above its account's share is heavy in any case. A medium one, or that of a task, may get
+    /// heavy memory.
     Account account = Account::kLight;
     /// The reservations of an account are granted in this order.
     MonotonicTime start_time;
@@ -119,6 +121,10 @@ class MemoryPool {
   }
   size_t sum_counted_bytes() const;
   size_t count_waiters() const;
+  /// What an account other than the heavy one can always have.
+  size_t get_share_bytes(Account account) const {
+    return limit_bytes_ / (account == Account::kTask ? 16 : 8);
+  }
   bool has_room(Account account, size_t size_bytes) const;
   bool try_overcommit(const Holder& holder);
   /// Returns false if `holder` has to start again.

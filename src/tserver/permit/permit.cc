@@ -81,8 +81,11 @@ size_t Permit::count_available_threads() const {
 MemoryPool::Account Permit::choose_account() const {
   using enum MemoryPool::Account;
   if (options_.retry_bytes != 0 || options_.max_light_cpu_time == Duration()) return kHeavy;
-  if (get_class() == WorkClass::kLight) return options_.waits_for_inputs ? kMedium : kLight;
-  return get_expected_time() < kMaxMediumCpuTime ? kMedium : kHeavy;
+  const Duration cpu_time = get_cpu_time();
+  const Duration time = cpu_time < kMinEstimationCpuTime ? cpu_time : get_expected_time();
+  if (time >= kMaxMediumCpuTime) return kHeavy;
+  if (options_.waits_for_inputs) return kTask;
+  return time < options_.max_light_cpu_time ? kLight : kMedium;
 }
 
 Result<bool> Permit::reserve_memory(size_t size_bytes, Task on_reserved) {

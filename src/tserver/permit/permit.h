@@ -33,16 +33,19 @@ struct PermitOptions {
   size_t retry_bytes = 0;
   /// The size of its request, which it holds while it waits for memory.
   size_t request_bytes = 0;
-  /// It may hold its memory while it waits for other servers, so that is never light.
+  /// It may hold its memory while it waits for other servers, so that is never light or medium.
   bool waits_for_inputs = false;
   ResourceGroup resource_group;
 };
 
 /// Its memory is in the account of its class, except that work without an estimate counts as medium
-/// up to kMaxMediumCpuTime. It is released when the permit is destroyed. Thread-safe.
+/// up to kMaxMediumCpuTime, and that an estimate counts only from kMinEstimationCpuTime on. It is
+/// released when the permit is destroyed. Thread-safe.
 class Permit {
  public:
   static constexpr Duration kMaxMediumCpuTime = std::chrono::milliseconds(250);
+  /// The first steps of a short scan can be slow, and a wrong account can cost it seconds.
+  static constexpr Duration kMinEstimationCpuTime = std::chrono::milliseconds(50);
 
   Permit(WorkScheduler& scheduler, PermitOptions options);
   Permit(const Permit&) = delete;

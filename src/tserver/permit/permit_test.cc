@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <deque>
+
 #include "common/check.h"
 #include "io/read_limiter.h"
 #include "sim/simulation.h"
@@ -24,6 +26,18 @@ class PermitTest : public testing::Test {
     return [this, number] { order_.push_back(number); };
   }
 
+  void TearDown() override { scheduler_.drop_work(); }
+
+  /// One permit then exceeds the heavy account, and another waits for it.
+  void exhaust_heavy_memory() {
+    ASSERT_TRUE(reserve_memory({}, 100 << 20));
+    ASSERT_FALSE(reserve_memory({}, 100 << 20));
+  }
+  bool reserve_memory(PermitOptions options, size_t size_bytes) {
+    options.call_token = call_token_;
+    return check_ok(permits_.emplace_back(scheduler_, options).reserve_memory(size_bytes, [] {}));
+  }
+
   const std::unique_ptr<Simulation> simulation_ =
       Simulation::create_simulation({.seed = 1, .executor_thread_count = 4});
   Environment& environment_ = simulation_->get_machine("server").start_process([] {});
@@ -31,6 +45,7 @@ class PermitTest : public testing::Test {
   WorkScheduler scheduler_{environment_, 64 << 20, [] {}};
   std::shared_ptr<void> call_token_ = std::make_shared<char>();
   std::vector<int> order_;
+  std::deque<Permit> permits_;
 };
 
 TEST_F(PermitTest, queue_runs_steps_by_due_time_and_then_by_submission) {
@@ -145,6 +160,28 @@ TEST_F(PermitTest, timed_steps_make_a_permit_heavy) {
     ASSERT_EQ(order_.size(), number + 1);
   }
   EXPECT_THAT(order_, ElementsAre(0, 1, 2, 3, 4));
+}
+
+TEST_F(PermitTest, early_estimate_does_not_make_a_scan_wait_for_heavy_memory) {
+  exhaust_heavy_memory();
+  ASSERT_TRUE(reserve_memory({}, 1 << 20));
+  Permit& scan = permits_.back();
+  scan.set_remaining_time(1s);
+  scan.add_cpu_time(Permit::kMinEstimationCpuTime - 1ms);
+  EXPECT_EQ(scan.get_class(), WorkClass::kHeavy);
+  EXPECT_TRUE(scan.check_memory());
+  scan.add_cpu_time(1ms);
+  EXPECT_FALSE(scan.check_memory());
+}
+
+TEST_F(PermitTest, tasks_leave_the_memory_of_medium_scans) {
+  exhaust_heavy_memory();
+  while (reserve_memory({.waits_for_inputs = true}, 1 << 20)) {
+  }
+  ASSERT_TRUE(reserve_memory({}, 1 << 20));
+  Permit& scan = permits_.back();
+  scan.add_cpu_time(100ms);
+  EXPECT_TRUE(scan.check_memory());
 }
 
 TEST_F(PermitTest, wait_for_memory_ends_at_the_deadline) {

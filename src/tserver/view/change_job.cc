@@ -20,7 +20,8 @@ class ChangeJob final : public ReadJob {
  public:
   ChangeJob(ReadResources& resources, ReadInput input, ReadChangesRequest request,
             std::vector<uint64_t> recovery_epochs)
-      : ReadJob(resources, std::move(input), TaskPriority::kShortScan),
+      // Many light queries wait for a round, and a delayed one has more changes.
+      : ReadJob(resources, std::move(input), TaskPriority::kShortScan, Permit::kMaxMediumCpuTime),
         request_(std::move(request)),
         recovery_epochs_(std::move(recovery_epochs)) {}
 

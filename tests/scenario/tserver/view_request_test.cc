@@ -77,6 +77,29 @@ TEST_F(ViewRequestTest, omits_the_changes_of_too_many_rows_but_still_covers_its_
   EXPECT_FALSE(has_rows(99));
 }
 
+using LongRoundTest = TabletServerTest;
+
+TEST_F(LongRoundTest, does_not_wait_for_the_heavy_queue) {
+  // Each tablet is a step of 0.2 ms, so the round exceeds the default for light reads by half.
+  constexpr uint32_t kTabletCount = 150;
+  // One heavy task in five waits 100 times as long.
+  options_.simulation.max_executor_delay = 10ms;
+  start_cluster(kTabletCount);
+  const Timestamp earlier_timestamp = write_keys(0, 10 * kTabletCount);
+  const ReadChangesRequest request{.scan = make_scan({}, write_keys(0, 1200 * kTabletCount)),
+                                   .earlier_timestamp = earlier_timestamp,
+                                   .columns = {kKeyColumn},
+                                   .max_row_count = 1};
+  run_for(2s);
+  const SimulatedNode& node = find_leader();
+  for (int count = 0; count < 5; ++count) {
+    const MonotonicTime start_time = cluster_->get_simulation().get_time();
+    EXPECT_EQ(check_ok(run_call<ScanResponse>(node, kReadChangesMethod, request)).covered_tablets,
+              request.scan.tablets);
+    EXPECT_LT(cluster_->get_simulation().get_time() - start_time, 200ms);
+  }
+}
+
 TEST_F(ViewRequestTest, rejects_invalid_requests_for_a_build) {
   const auto find_build_error = [&](const ScanPlan& plan, uint64_t max_state_bytes = 16 << 20) {
     return find_error(kBuildViewMethod,
