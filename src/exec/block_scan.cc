@@ -165,13 +165,12 @@ void BlockScan::add_cache_tasks(CacheMatch match, const BlockScanOptions& option
 
 void BlockScan::add_gather_tasks(const BlockSelection& selection, uint32_t max_block_count) {
   if (selection.rows.empty()) return;
-  const RowGatherer& gatherer = gatherer_.emplace(*plan_, directories_, selection);
-  for (size_t row = 0; row < selection.rows.size();) {
-    const size_t end_row = gatherer.find_block_end(row + max_block_count * kGatheredRowsPerBlock);
+  RowGatherer& gatherer = gatherer_.emplace(*plan_, directories_, selection);
+  for (const auto& group : gatherer.divide_rows(max_block_count * kGatheredRowsPerBlock)) {
     tasks_.push_back({.kind = Task::Kind::kGather,
-                      .first_row = static_cast<uint32_t>(row),
-                      .row_count = static_cast<uint32_t>(end_row - row)});
-    row = end_row;
+                      .first_row = group.first_row,
+                      .row_count = group.row_count,
+                      .sort_key_range = group.sort_key_range});
   }
 }
 
@@ -205,6 +204,7 @@ void BlockScan::order_tasks(bool is_descending) {
   }
   std::ranges::stable_sort(tasks_, {},
                            [](const Task& task) { return std::pair(task.kind, task.rank); });
+  if (tasks_.size() > 1 && SortKeyRange::is_supported_plan(plan_->source)) order_by_sort_key();
   uint64_t total_cost = 0;
   for (Task& task : tasks_) {
     total_cost += task.entry != nullptr
@@ -213,6 +213,17 @@ void BlockScan::order_tasks(bool is_descending) {
                             task.row_count * kGatheredRowCost;
     task.total_cost = total_cost;
   }
+}
+
+void BlockScan::order_by_sort_key() {
+  for (Task& task : tasks_) {
+    if (task.kind != Task::Kind::kScan) continue;
+    const SelectedRange& range = task.blocks.range;
+    task.sort_key_range.emplace(*plan_, *directories_[range.directory_index], range.blocks);
+  }
+  std::ranges::stable_sort(tasks_, {}, [](const Task& task) {
+    return task.sort_key_range.transform(&SortKeyRange::get_rank);
+  });
 }
 
 const BlockScan::Task* BlockScan::claim_task() {
@@ -230,6 +241,7 @@ BlockScan::Progress BlockScan::get_progress() const {
 ScanCounters BlockScan::get_counters() const {
   ScanCounters counters = counters_;
   counters.scanned_row_count = built_row_count_;
+  counters.pruned_block_count += skipped_block_count_;
   return counters;
 }
 
@@ -264,6 +276,10 @@ Result<bool> BlockScan::Worker::run_step(ScanExecutor& executor, size_t max_bloc
 }
 
 Result<uint64_t> BlockScan::Worker::start_task(const Task& task, ScanExecutor& executor) {
+  if (task.sort_key_range && !executor.can_change_result(task.sort_key_range->get_statistics())) {
+    scan_.skipped_block_count_ += task.blocks.range.blocks.get_block_count();
+    return 1;
+  }
   if (task.kind == Task::Kind::kMerge) {
     RETURN_IF_ERROR(scan_.entry_plan_->merge_entry(*task.entry, executor));
     return estimate_merge_cost(*task.entry);

@@ -63,6 +63,8 @@ class BlockScan {
     /// For kGather: a range of the gatherer's rows.
     uint32_t first_row = 0;
     uint32_t row_count = 0;
+    /// For a top N with several tasks.
+    std::optional<exec::SortKeyRange> sort_key_range;
     /// The position among its tablet's tasks of one kind, in the order of claiming.
     uint32_t rank = 0;
     /// Of this task and those before it.
@@ -76,6 +78,8 @@ class BlockScan {
   void add_gather_tasks(const exec::BlockSelection& selection, uint32_t max_block_count);
   void add_scan_tasks(const exec::SelectedRange& range, uint32_t max_block_count);
   void order_tasks(bool is_descending);
+  /// Makes a top N start with the tasks that may have its first rows.
+  void order_by_sort_key();
   /// Returns null if there is none left.
   const Task* claim_task();
   void combine_entries();
@@ -100,6 +104,8 @@ class BlockScan {
 
   ScanCounters counters_;
   std::atomic<uint64_t> built_row_count_ = 0;
+  /// Of the kScan tasks that a top N has skipped.
+  std::atomic<uint64_t> skipped_block_count_ = 0;
 };
 
 /// One thread uses it at a time. It must not outlive its scan.

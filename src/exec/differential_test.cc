@@ -291,6 +291,21 @@ void check_moving_bounds(ScanPlan plan, Table table, Random& random) {
   }
 }
 
+/// Restricts the plan to some values of an indexed column.
+void check_index_lookup(ScanPlan plan, const Table& table, Random& random) {
+  const ColumnSchema& column = draw_element(table.schema.columns, random);
+  Expression lookup = make_predicate(ExpressionKind::kIn, {make_column_reference(column)});
+  for (size_t count = 1 + random.draw_below(60); count > 0; --count)
+    lookup.values.push_back(draw_element(table.rows, random)[column.id.value - 1]);
+  plan.filter = plan.filter ? make_predicate(ExpressionKind::kAnd, {lookup, *plan.filter}) : lookup;
+  SCOPED_TRACE(fmt::format("lookup: {}", format_plan(plan)));
+  const BlockLayout layout{
+      .block_row_count = 1 + random.draw_below(12), .tablet_count = 3, .indexed_column = column.id};
+  const ReferenceResult expected = execute_reference(plan, table.rows);
+  check_result(plan, run_scan(plan, table, {.seed = random(), .block_scan = {{&layout}}}), expected,
+               /*may_prune_error=*/!expected.has_output_error);
+}
+
 /// Returns true if the plan has a result, which was compared.
 bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
   constexpr size_t kMaxUpdatedTableRowCount = 1000;
@@ -320,6 +335,8 @@ bool check_plan(const ScanPlan& plan, const Table& table, Random& random) {
     check_view_updates(plan, table, cache_random);
     check_moving_bounds(plan, table, cache_random);
   }
+  if (!table.rows.empty() && table.rows.size() <= kMaxUpdatedTableRowCount)
+    check_index_lookup(plan, table, cache_random);
   return !has_error;
 }
 

@@ -66,12 +66,16 @@ class GatheredCursor final : public BlockCursor {
   ScratchArena arena_;
 };
 
+/// A top N reads groups of twice its limit, and at least this many rows.
+constexpr size_t kMinRankedRowCount = 32;
+
 }  // namespace
 
 RowGatherer::RowGatherer(const CompiledPlan& plan,
                          std::span<const std::unique_ptr<BlockDirectory>> directories,
                          const BlockSelection& selection)
-    : directories_(directories),
+    : plan_(plan),
+      directories_(directories),
       rows_(selection.rows),
       directory_indexes_(selection.row_directory_indexes) {
   for (const Node& node : plan.nodes) {
@@ -88,6 +92,54 @@ size_t RowGatherer::find_block_end(size_t row_index) const {
     ++row_index;
   }
   return std::min(row_index, rows_.size());
+}
+
+std::vector<RowGatherer::RowGroup> RowGatherer::divide_rows(size_t row_count) {
+  if (SortKeyRange::is_supported_plan(plan_.source)) {
+    const size_t limit = std::min<uint64_t>(plan_.source.limit.value(), row_count);
+    const size_t ranked_count = std::min(row_count, std::max(kMinRankedRowCount, 2 * limit));
+    if (rows_.size() > ranked_count) return rank_rows(ranked_count);
+  }
+  std::vector<RowGroup> groups;
+  for (size_t row = 0; row < rows_.size(); row += groups.back().row_count) {
+    groups.emplace_back(row, find_block_end(row + row_count) - row);
+  }
+  return groups;
+}
+
+std::vector<RowGatherer::RowGroup> RowGatherer::rank_rows(size_t row_count) {
+  std::vector<RowGroup> blocks;
+  std::vector<std::pair<double, uint32_t>> ranks;
+  blocks.reserve(rows_.size());
+  ranks.reserve(rows_.size());
+  for (size_t row = 0; row < rows_.size(); row += blocks.back().row_count) {
+    const SortKeyRange range(plan_, *directories_[directory_indexes_[row]],
+                             get_block_range(rows_[row]));
+    ranks.emplace_back(range.get_rank(), blocks.size());
+    blocks.emplace_back(row, find_block_end(row + 1) - row, range);
+  }
+  std::ranges::sort(ranks);
+  const std::vector<IndexedRow> rows = std::exchange(rows_, {});
+  const std::vector<uint32_t> directory_indexes = std::exchange(directory_indexes_, {});
+  rows_.reserve(rows.size());
+  directory_indexes_.reserve(rows.size());
+  std::vector<RowGroup> groups;
+  for (auto begin = ranks.begin(), end = begin; begin != ranks.end(); begin = end) {
+    RowGroup& group = groups.emplace_back(rows_.size(), 0, blocks[begin->second].sort_key_range);
+    for (; end != ranks.end() && group.row_count < row_count; ++end)
+      group.row_count += blocks[end->second].row_count;
+    // A directory takes its rows in their first order.
+    std::ranges::sort(begin, end, {}, &std::pair<double, uint32_t>::second);
+    for (const auto& [rank, index] : std::span(begin, end)) {
+      const RowGroup& block = blocks[index];
+      group.sort_key_range->include_range(*block.sort_key_range);
+      for (size_t row = block.first_row; row < block.first_row + block.row_count; ++row) {
+        rows_.push_back(rows[row]);
+        directory_indexes_.push_back(directory_indexes[row]);
+      }
+    }
+  }
+  return groups;
 }
 
 std::unique_ptr<BlockCursor> RowGatherer::gather_rows(

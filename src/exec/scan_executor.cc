@@ -55,6 +55,11 @@ class ScanExecutor::Implementation {
     return ScanProgress::kLimitReached;
   }
 
+  bool can_change_result(const BlockStatistics& statistics) const {
+    const std::optional<Value>& threshold = row_buffer_->get_threshold();
+    return !threshold || can_precede_threshold(plan_->source, *threshold, statistics);
+  }
+
   Result<void> merge_executor(Implementation& other) {
     NYALA_CHECK(other.plan_ == plan_);
     counters_.scanned_block_count += other.counters_.scanned_block_count;
@@ -217,6 +222,10 @@ ColumnBatch ScanExecutor::take_rows() { return implementation_->take_rows(); }
 
 Result<ColumnBatch> ScanExecutor::take_result() {
   return implementation_->get_state().take_result();
+}
+
+bool ScanExecutor::can_change_result(const BlockStatistics& statistics) const {
+  return implementation_->can_change_result(statistics);
 }
 
 size_t ScanExecutor::get_group_count() const { return implementation_->get_group_count(); }

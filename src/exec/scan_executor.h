@@ -66,6 +66,10 @@ class ScanExecutor {
   /// Advances `cursor` by at most max_block_count blocks. A pruned block counts as 1/16.
   Result<ScanProgress> consume_blocks(BlockCursor& cursor, size_t max_block_count = kUnlimited);
 
+  /// Requires sort keys without an aggregation. False if no row whose first sort key has these
+  /// `statistics` can change the result any more.
+  bool can_change_result(const BlockStatistics& statistics) const;
+
   /// Adds the state and the counters of `other`, which must have the same compiled plan.
   Result<void> merge_executor(ScanExecutor other);
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "exec/plan/block_pruning.h"
+#include "exec/plan/sort_key_range.h"
 
 namespace nyala::exec {
 
@@ -16,11 +17,12 @@ constexpr size_t kMaxRowsPerBlock = 16;
 constexpr size_t kPrefetchDistance = 3;
 
 /// A top N skips most blocks by their statistics, which is faster than copying several rows of
-/// each.
+/// each. With a SortKeyRange, it skips those rows too.
 bool prefers_whole_blocks(const ScanPlan& plan, const IndexMatches& matches, size_t block_count) {
   constexpr size_t kMaxMeanRowCount = 2;
   constexpr size_t kRowsPerWholeBlock = 8;
   return !plan.is_aggregation && !plan.sort_keys.empty() &&
+         !SortKeyRange::is_supported_plan(plan) &&
          matches.rows.size() + kRowsPerWholeBlock * matches.whole_blocks.count() >
              kMaxMeanRowCount * block_count;
 }

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "common/check.h"
+#include "common/data/column_batch.h"
+#include "exec/plan/index_filter.h"
 #include "exec/testing/random_cursor.h"
 #include "exec/testing/reference_evaluator.h"
 
@@ -50,6 +53,41 @@ void TableDirectory::read_versions(BlockRange range, std::span<const ColumnId>,
     versions[block - range.first_block] = {
         change != layout_.change_times.end() ? change->second : Timestamp{},
         static_cast<uint32_t>(get_rows({range.rowset_index, block, block + 1}).size())};
+  }
+}
+
+bool TableDirectory::search_index(uint32_t rowset_index, ColumnId column,
+                                  std::span<const uint32_t> hashes, IndexAccess,
+                                  IndexMatches& matches) const {
+  matches.assign_blocks({});
+  const BlockRange range = *std::ranges::find(ranges_, rowset_index, &BlockRange::rowset_index);
+  const std::span<const Row> rows = get_rows(range);
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const Value& value = rows[index][column.value - 1];
+    if (is_null(value) ||
+        !std::ranges::contains(hashes, exec::hash_indexed_value(view_value(value))))
+      continue;
+    const size_t block = index / layout_.block_row_count;
+    if ((seed_ + block) % 7 == 0) matches.whole_blocks.set(block);
+    matches.rows.emplace_back(rowset_index, block, index % layout_.block_row_count);
+  }
+  return true;
+}
+
+void TableDirectory::copy_rows(std::span<const IndexedRow> rows, std::span<const ColumnId> columns,
+                               ColumnBatch& batch, std::vector<BlockRange>& skipped_blocks) const {
+  NYALA_CHECK(std::ranges::is_sorted(rows));
+  for (size_t index = 0; index < rows.size(); ++index) {
+    const IndexedRow& position = rows[index];
+    if ((seed_ + position.block_index) % 7 == 1) {
+      if (index == 0 || !position.is_in_block_of(rows[index - 1]))
+        skipped_blocks.push_back(get_block_range(position));
+      continue;
+    }
+    const Row& row = get_rows(get_block_range(position))[position.row];
+    for (size_t column = 0; column < columns.size(); ++column)
+      batch.columns[column].append_value(view_value(row[columns[column].value - 1]));
+    ++batch.row_count;
   }
 }
 

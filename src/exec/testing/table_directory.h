@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "exec/block_directory.h"
@@ -18,6 +19,7 @@ struct BlockLayout {
   Timestamp snapshot{1};
   /// By the block's index in the table. The other blocks have never changed.
   std::map<size_t, Timestamp> change_times;
+  std::optional<ColumnId> indexed_column;
 };
 
 class TableDirectory final : public BlockDirectory {
@@ -32,6 +34,12 @@ class TableDirectory final : public BlockDirectory {
                                  StringScratch& scratch) const override;
   void read_versions(BlockRange range, std::span<const ColumnId> columns,
                      std::span<BlockVersion> versions) const override;
+  bool is_indexed(ColumnId column) const override { return column == layout_.indexed_column; }
+  /// These two treat some blocks as a whole.
+  bool search_index(uint32_t rowset_index, ColumnId column, std::span<const uint32_t> hashes,
+                    IndexAccess access, IndexMatches& matches) const override;
+  void copy_rows(std::span<const IndexedRow> rows, std::span<const ColumnId> columns,
+                 ColumnBatch& batch, std::vector<BlockRange>& skipped_blocks) const override;
   std::unique_ptr<BlockCursor> open_cursor(BlockRange range, bool reads_all_keys) const override;
 
  private:

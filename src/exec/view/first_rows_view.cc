@@ -128,10 +128,12 @@ void FirstRowsView::load_slice(Slice& slice, const ViewPlan& plan,
   slice.accepted_values = std::move(accepted_values);
   slice.rows.reset();
   slice.added_rows = slice.removed_rows = make_empty_batch(types_);
+  // A value is loaded once, so building a clustered copy would only delay the first loads.
   slice.load_id = request_load({.filter = plan.get_scan_plan().filter,
                                 .projections = state_plan_->source.projections,
                                 .sort_keys = sort_keys_,
-                                .limit = slice.depth});
+                                .limit = slice.depth,
+                                .allows_scan_cache = false});
   account_slice(slice);
 }
 

@@ -1,4 +1,5 @@
 // The selectivity and the costs of secondary indexes. StoreModelTest checks that they miss nothing.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -292,6 +293,36 @@ TEST_F(SecondaryIndexTest, rare_value_reads_only_its_rows_and_frequent_value_its
   restart_store();
   EXPECT_EQ(rare_keys, look_up_code(kRareCode).keys);
   EXPECT_EQ(rare_keys.size(), look_up_code(kRareCode).scanned_row_count);
+}
+
+TEST_F(SecondaryIndexTest, first_rows_of_a_value_skip_the_blocks_that_follow_them) {
+  constexpr int64_t kRowCount = 8 * kRowsetRowCount;
+  // Each block has one row with the code 0, and 16 with the code 2.
+  write_rows(list_keys(0, kRowCount),
+             [](int64_t key) { return key % kBlockRowCount == 0 ? 0 : 1 + (key + 7) % 8; });
+  flush_store();
+  for (const int64_t code : {0, 2}) {
+    for (const bool is_descending : {false, true}) {
+      ScanExecutor executor =
+          run_plan(check_ok(compile_scan_plan(
+                       {.filter = make_comparison(ExpressionKind::kEqual,
+                                                  make_column_reference(schema_.columns[1]), code),
+                        .projections = {make_column_reference(schema_.columns[0])},
+                        .sort_keys = {{0, is_descending}},
+                        .limit = 2},
+                       schema_)),
+                   now_);
+      const ScanCounters counters = executor.get_counters();
+      const int64_t step = code == 0 ? kBlockRowCount : 8;
+      const int64_t first_key = is_descending ? kRowCount - step + code : code;
+      EXPECT_THAT(check_ok(executor.take_result()).columns[0].get_int64_values(),
+                  ::testing::ElementsAre(first_key, first_key + (is_descending ? -step : step)));
+      // One task has 32 located rows, or 32 blocks.
+      EXPECT_LE(code == 0 ? counters.scanned_row_count
+                          : counters.scanned_block_count + counters.pruned_block_count,
+                32);
+    }
+  }
 }
 
 TEST_F(SecondaryIndexTest, repeated_lookup_loads_the_pages_that_statistics_spare_a_cursor) {
