@@ -101,6 +101,9 @@ class RpcResponder {
   /// disconnects, and with the response. Call this in the handler, before a cancellation can
   /// arrive.
   std::weak_ptr<void> track_call() const;
+  bool has_same_connection(const RpcResponder& other) const {
+    return !session_.owner_before(other.session_) && !other.session_.owner_before(session_);
+  }
 
  private:
   /// `owner` is null, or has the bytes of `response`.

@@ -3,9 +3,9 @@
 namespace nyala::client_internal {
 namespace {
 
-/// A round costs the client about a quarter of this per server. See
-/// journal/design/shared-rounds.md.
-constexpr Duration kIntervalPerServer = std::chrono::microseconds(100);
+/// A round costs the client up to half of this per server, and each server about 0.5 ms. See
+/// journal/design/portal-loads.md.
+constexpr Duration kIntervalPerServer = std::chrono::microseconds(160);
 constexpr Duration kMaxInterval = std::chrono::milliseconds(10);
 
 }  // namespace

@@ -2,10 +2,15 @@
 
 #include "client/context.h"
 #include "client/shared/shared_protocol.h"
+#include "exec/plan/index_filter.h"
 #include "io/multiplexer.h"
 
 namespace nyala::client_internal {
 namespace {
+
+/// From this many servers on, sharing the packets of a feed's rounds saves lookups more CPU time
+/// than their own work takes from the thread of that feed.
+constexpr size_t kMinServerCountOfSharedRounds = 16;
 
 Result<ColumnBatch> decode_rows(const SharedBytes& encoded) {
   if (encoded.get_size() == 0) return ColumnBatch{};
@@ -35,11 +40,16 @@ CoordinatorPool::CoordinatorPool(Environment& environment, std::span<const Addre
   }
 }
 
-RpcClient& CoordinatorPool::choose_coordinator(const Table& table, const ScanPlan& plan) {
-  const bool is_reusable = !plan.keys && (plan.is_aggregation || !plan.sort_keys.empty());
+RpcClient& CoordinatorPool::choose_coordinator(const Table& table, const ScanPlan& plan,
+                                               size_t server_count) {
+  const bool shares_rounds =
+      !plan.keys &&
+      (plan.is_aggregation || !plan.sort_keys.empty() ||
+       (std::min(server_count, table.tablets.size()) >= kMinServerCountOfSharedRounds &&
+        exec::has_index_filter(plan.filter, table.schema)));
   // The other scans avoid that coordinator, which is the busiest.
   const size_t offset =
-      is_reusable || links_.size() == 1 ? 0 : 1 + random_number_ % (links_.size() - 1);
+      shares_rounds || links_.size() == 1 ? 0 : 1 + random_number_ % (links_.size() - 1);
   return links_[(table.id.value + offset) % links_.size()].rpc_client;
 }
 
@@ -48,7 +58,8 @@ ForwardedRead::ForwardedRead(Context& context, TableHandle table, const ScanPlan
                              std::move_only_function<void(ForwardedResult)> on_done)
     : context_(context),
       table_(std::move(table)),
-      coordinator_(context.coordinators->choose_coordinator(*table_, plan)),
+      coordinator_(context.coordinators->choose_coordinator(*table_, plan,
+                                                            context.servers.get_server_count())),
       request_{.table_id = table_->id,
                .table_version = TableVersion::get_version(*table_),
                .plan = std::move(encoded_plan),

@@ -21,7 +21,7 @@ class CoordinatorPool {
                   const std::shared_ptr<ClusterPin>& cluster_pin);
 
   /// All clients send the scans of a table whose results a coordinator can keep to the same one.
-  RpcClient& choose_coordinator(const Table& table, const ScanPlan& plan);
+  RpcClient& choose_coordinator(const Table& table, const ScanPlan& plan, size_t server_count);
   /// All clients get the same one for one `hash`.
   RpcClient& get_coordinator(uint64_t hash) { return links_[hash % links_.size()].rpc_client; }
 

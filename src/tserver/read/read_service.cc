@@ -222,6 +222,10 @@ void ReadService::start_read(Read read) {
   read.registration = running_reads_.emplace(running_reads_.end(), read.arrival_time,
                                              tablet_ids.empty() ? TabletId{} : tablet_ids.front());
   resources_.metrics.running_scans.Set(static_cast<double>(running_reads_.size()));
+  if (read.has_plan && tablet_ids.size() > 1) {
+    ResponseGroup::add_read(response_group_, resources_.environment.get_loop(), read.responder);
+    read.group = response_group_;
+  }
   if (running_reads_.size() > kMaxReadCount) {
     return finish_read(read, make_error(ErrorCode::kResourceExhausted,
                                         "the server is running {} reads", kMaxReadCount));
@@ -430,7 +434,12 @@ void ReadService::finish_read(const Read& read, Result<std::string> response) {
   metrics.running_scans.Set(static_cast<double>(running_reads_.size()));
   metrics.scan_latency.Observe(convert_to_seconds(
       resources_.environment.get_loop().get_monotonic_time() - read.arrival_time));
-  if (response) return read.responder.send_shared_response(SharedBytes(*std::move(response)));
+  if (response) {
+    SharedBytes bytes(*std::move(response));
+    return read.group ? read.group->send_response(read.responder, std::move(bytes))
+                      : read.responder.send_shared_response(bytes);
+  }
+  if (read.group) read.group->remove_read();
   const ErrorCode code = response.error().code;
   if (code == ErrorCode::kResourceExhausted) metrics.rejected_scans.Increment();
   if (code == ErrorCode::kCancelled || code == ErrorCode::kTimedOut) {

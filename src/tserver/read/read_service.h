@@ -8,6 +8,7 @@
 
 #include "tserver/read/cache_warmer.h"
 #include "tserver/read/read_job.h"
+#include "tserver/read/response_group.h"
 #include "tserver/tablet_registry.h"
 #include "tserver/timestamp/timestamp_source.h"
 #include "tserver/transaction/decision_wait.h"
@@ -82,6 +83,8 @@ class ReadService {
     RpcResponder responder;
     /// If set, it replaces RpcResponder::send_error.
     std::function<void(const Error&)> on_error;
+    /// If set, it sends the response.
+    std::shared_ptr<ResponseGroup> group;
     std::weak_ptr<void> call_token;
     MonotonicTime arrival_time;
     Duration snapshot_wait{};
@@ -128,6 +131,8 @@ class ReadService {
   ReadResources resources_;
   CacheWarmer warmer_;
   std::list<RunningRead> running_reads_;
+  /// Of the last read that has one.
+  std::shared_ptr<ResponseGroup> response_group_;
   RowStreams row_streams_;
   uint64_t started_count_ = 0;
 };

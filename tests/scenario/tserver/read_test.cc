@@ -295,6 +295,33 @@ TEST_F(ReadTest, serves_a_range_partition_as_empty_before_its_first_write) {
   EXPECT_TRUE(stream_keys(make_row_plan(), first_write - 1, 1000).empty());
 }
 
+TEST_F(ReadTest, holds_a_response_briefly_for_the_reads_that_arrived_with_it) {
+  options_.simulation.max_network_delay = 10us;
+  options_.simulation.max_executor_delay = 10us;
+  start_cluster(6);
+  const Timestamp timestamp = write_keys(0, 600);
+  const SimulatedNode& node = find_leader();
+  const ScanRequest request = make_scan(make_totals_plan(), timestamp);
+  check_ok(scan_totals(node, request));
+  const auto measure_latency = [&](const ScanRequest& companion) {
+    run_for(1ms);
+    const MonotonicTime start_time = cluster_->get_simulation().get_time();
+    send_call<ScanResponse>(node, kScanMethod, companion, [](const auto&) {});
+    EXPECT_EQ(scan_totals(node, request), (Totals{600, 600}));
+    return cluster_->get_simulation().get_time() - start_time;
+  };
+  EXPECT_LT(measure_latency(request), 1ms);
+  ScanRequest invalid_request = request;
+  invalid_request.plan = SharedBytes(std::string("?"));
+  EXPECT_LT(measure_latency(invalid_request), 1ms);
+  // The server cannot make a later snapshot safe.
+  set_isolated(node, true);
+  const Duration latency =
+      measure_latency(make_scan(make_totals_plan(), add_duration(timestamp, 400ms)));
+  EXPECT_GE(latency, 2ms);
+  EXPECT_LT(latency, 3ms);
+}
+
 TEST_F(ReadTest, repeats_a_sample_of_the_scans_on_its_followers) {
   start_cluster(6);
   write_keys(0, 600);
