@@ -129,13 +129,19 @@ void ChangeFeed::wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waite
   start_round(snapshot, std::move(waiters), std::nullopt);
 }
 
+void ChangeFeed::run_with_next_round(Task task) {
+  if (fetches_.empty() && waiters_.empty()) return task();
+  round_tasks_.push_back(std::move(task));
+}
+
 size_t ChangeFeed::count_fetched_rounds() const {
   return fetches_.size() + std::ranges::count_if(rounds_, &Round::is_fetched);
 }
 
 void ChangeFeed::schedule_fetch() {
   const size_t round_count = count_fetched_rounds();
-  if (has_failed_ || round_count >= kMaxFetchedRoundCount) return timer_.cancel_timer();
+  if (has_failed_ || pacer_waiter_ || round_count >= kMaxFetchedRoundCount)
+    return timer_.cancel_timer();
   const MonotonicTime now = context_.scheduler.get_time();
   // The rounds behind a stalled one become rarer, so that they cover a longer stall.
   const auto delay_factor = static_cast<int>(1 + round_count / 4);
@@ -144,10 +150,18 @@ void ChangeFeed::schedule_fetch() {
     time =
         awaited_round_count_ == 0 ? now : last_awaited_fetch_time_ + min_interval_ * delay_factor;
   }
-  timer_.start_timer(std::max(time - now, Duration()), [this] { start_fetch(); });
+  timer_.start_timer(std::max(time - now, Duration()),
+                     [this] { waiters_.empty() ? start_fetch({}) : join_shared_round(); });
 }
 
-void ChangeFeed::start_fetch() {
+void ChangeFeed::join_shared_round() {
+  pacer_waiter_ = context_.rounds.join_next_round([this](RoundPacer::RoundHandle shared_round) {
+    pacer_waiter_.reset();
+    start_fetch(std::move(shared_round));
+  });
+}
+
+void ChangeFeed::start_fetch(RoundPacer::RoundHandle shared_round) {
   last_fetch_time_ = context_.scheduler.get_time();
   if (!waiters_.empty()) {
     last_awaited_fetch_time_ = last_fetch_time_;
@@ -156,21 +170,25 @@ void ChangeFeed::start_fetch() {
   idle_interval_ = std::max(idle_interval_, kMinIdleInterval);
   const auto fetch = fetches_.emplace(fetches_.end());
   fetch->waiters = std::exchange(waiters_, {});
+  fetch->shared_round = std::move(shared_round);
   fetch->choice.emplace(context_, TabletSet{tablets_.owners, {tablets_.tablets.front()}},
                         get_retry_timeout(), SnapshotChecks::kNone,
                         [this, fetch, start_time = last_fetch_time_](const Result<void>& result) {
                           if (!result) return handle_failure(Error(result.error()));
                           const IssuedTimestamp snapshot = fetch->choice->get_issued_timestamp();
                           std::vector<Waiter> waiters = std::move(fetch->waiters);
+                          RoundPacer::RoundHandle handle = std::move(fetch->shared_round);
                           fetches_.erase(fetch);
                           start_round(snapshot, std::move(waiters),
-                                      context_.scheduler.get_time() - start_time);
+                                      context_.scheduler.get_time() - start_time,
+                                      std::move(handle));
                         });
   schedule_fetch();
 }
 
 void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
-                             std::optional<Duration> fetch_time) {
+                             std::optional<Duration> fetch_time,
+                             RoundPacer::RoundHandle shared_round) {
   const IssuedTimestamp origin = snapshot_.timestamp ? snapshot_ : snapshot;
   const Duration interval =
       abs(get_physical_time(snapshot.timestamp) - get_physical_time(origin.timestamp));
@@ -182,6 +200,7 @@ void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter
   snapshot_ = snapshot;
   Round& round = rounds_.emplace_back(++last_round_number_, std::make_shared<FeedStep>(),
                                       std::move(waiters), interval, fetch_time.has_value());
+  round.shared_round = std::move(shared_round);
   FeedStep& step = *round.step;
   step.snapshot = snapshot;
   step.columns = prepare_subscribers(snapshot);
@@ -192,8 +211,10 @@ void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter
     round.step->timing = round.read->get_timing();
     round.step->timing.snapshot_choice = fetch_time.value_or(Duration());
     round.is_complete = true;
+    round.shared_round.reset();
     finish_rounds();
   });
+  for (Task& task : std::exchange(round_tasks_, {})) task();
 }
 
 std::vector<Expression> ChangeFeed::prepare_subscribers(const IssuedTimestamp& snapshot) {
@@ -267,6 +288,7 @@ void ChangeFeed::handle_failure(const Error& cause) {
     if (const auto subscriber = subscription.subscriber.lock()) subscriber->end_subscription(cause);
     return true;
   });
+  for (Task& task : std::exchange(round_tasks_, {})) task();
   schedule_fetch();
 }
 
@@ -274,6 +296,8 @@ void ChangeFeed::fail_feed(const Error& cause) {
   context_.views.get_metrics().add_count(classify_feed_end(cause));
   has_failed_ = true;
   timer_.cancel_timer();
+  pacer_waiter_.reset();
+  round_tasks_.clear();
   waiters_.clear();
   fetches_.clear();
   rounds_.clear();

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <vector>
 
+#include "client/scan/round_pacer.h"
 #include "client/scan/scan_calls.h"
 #include "client/snapshot/latest_snapshot.h"
 #include "exec/view/change_step.h"
@@ -79,6 +80,9 @@ class ChangeFeed {
   void wait_for_latest(Waiter waiter);
   /// Starts a round to `snapshot`, which may be earlier than the last one's, unless too many run.
   void wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waiter);
+  /// Runs `task` when the next round sends its requests, so that its own share their packets, or at
+  /// once if no round is about to. The feed's end drops it. It must not call the feed.
+  void run_with_next_round(Task task);
 
  private:
   struct Subscription {
@@ -88,6 +92,7 @@ class ChangeFeed {
   };
   struct Fetch {
     std::vector<Waiter> waiters;
+    RoundPacer::RoundHandle shared_round;
     std::optional<SnapshotChoice> choice;
   };
   struct Round {
@@ -99,6 +104,7 @@ class ChangeFeed {
     /// False if a scan has given it its snapshot.
     bool is_fetched = false;
     std::unique_ptr<PartialResultRead> read;
+    RoundPacer::RoundHandle shared_round;
     bool is_complete = false;
   };
 
@@ -107,10 +113,12 @@ class ChangeFeed {
   size_t count_fetched_rounds() const;
   /// Sets the timer for the next fetch.
   void schedule_fetch();
-  void start_fetch();
+  /// A round for scans is one of the client's RoundPacer, whose lookups then share its fetch.
+  void join_shared_round();
+  void start_fetch(RoundPacer::RoundHandle shared_round);
   /// `fetch_time` is absent for a given snapshot.
   void start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
-                   std::optional<Duration> fetch_time);
+                   std::optional<Duration> fetch_time, RoundPacer::RoundHandle shared_round = {});
   /// Returns the columns of all subscribers, and starts the new ones.
   std::vector<Expression> prepare_subscribers(const IssuedTimestamp& snapshot);
   void finish_rounds();
@@ -123,6 +131,9 @@ class ChangeFeed {
   std::vector<Subscription> subscriptions_;
   /// For the next fetch.
   std::vector<Waiter> waiters_;
+  std::shared_ptr<RoundPacer::StartCallback> pacer_waiter_;
+  /// See run_with_next_round.
+  std::vector<Task> round_tasks_;
   std::list<Fetch> fetches_;
   std::deque<Round> rounds_;
   uint64_t last_round_number_ = 0;

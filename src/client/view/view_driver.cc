@@ -4,6 +4,7 @@
 
 #include "client/context.h"
 #include "client/scan/table_scanner.h"
+#include "exec/view/first_rows_view.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -19,6 +20,8 @@ constexpr uint32_t kMaxMarginLoadCount = 3;
 constexpr uint32_t kMaxGivenRoundCount = 3;
 /// What a decoded step takes for each of its encoded bytes.
 constexpr size_t kDecodedStepFactor = 4;
+/// About the least memory of a slice.
+constexpr size_t kMinSliceBytes = 1024;
 
 }  // namespace
 
@@ -58,6 +61,7 @@ void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
   read->view_token = read_token_;
   ++read->round_count;
   const std::optional<IssuedTimestamp> snapshot = read->snapshot;
+  if (!snapshot && !plan_->get_scan_plan().is_aggregation) preload_slice(*read);
   auto waiter = [driver = weak_from_this(), read = std::move(read)](const FeedStep& step) mutable {
     const std::shared_ptr<ViewDriver> self = driver.lock();
     if (self == nullptr) return;
@@ -68,6 +72,18 @@ void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
   };
   snapshot ? feed_->wait_for_snapshot(*snapshot, std::move(waiter))
            : feed_->wait_for_latest(std::move(waiter));
+}
+
+void ViewDriver::preload_slice(ViewRead& read) {
+  if (requested_slices_.size() > options_.memory_limit_bytes / kMinSliceBytes)
+    requested_slices_.clear();
+  const uint64_t hash = hash_bytes(exec::FirstRowsView::encode_slice_key(*read.plan));
+  if (!requested_slices_.insert(hash).second || observer_ == nullptr || !last_snapshot_.timestamp ||
+      !is_recent_snapshot(context_, last_snapshot_.timestamp)) {
+    return;
+  }
+  read.is_preloaded = true;
+  enqueue_item({ViewScan{read.plan}});
 }
 
 void ViewDriver::enqueue_read(std::unique_ptr<ViewRead> read) {
@@ -225,8 +241,9 @@ void ViewDriver::finish_task(ViewWorkBatch batch) {
   // A scan's callback may stop this view.
   for (size_t index = 0; index < items.size() && observer_ != nullptr; ++index) {
     if (auto* scan = std::get_if<ViewScan>(&batch.work[index])) {
-      for (exec::ViewLoad& load : scan->loads) start_load(std::move(load), items[index].snapshot);
-      handle_answer(items[index], std::move(scan->answer));
+      for (exec::ViewLoad& load : scan->loads)
+        schedule_load(std::move(load), items[index].snapshot);
+      if (items[index].read != nullptr) handle_answer(items[index], std::move(scan->answer));
     } else if (const auto* load = std::get_if<LoadResult>(&batch.work[index])) {
       auto entry = loads_.extract(load->load_id);
       for (auto& read : entry.mapped().reads) enqueue_read(std::move(read));
@@ -244,7 +261,8 @@ void ViewDriver::handle_answer(Item& item, exec::ViewAnswer answer) {
   ViewRead& read = *item.read;
   const uint32_t max_load_count = plan_->get_scan_plan().is_aggregation ? kMaxMarginLoadCount : 1;
   if (answer.rows) {
-    if (read.load_count < max_load_count) observer_->observe_scan(*read.plan, ScanOutcome::kHit);
+    if (read.load_count < max_load_count && !read.is_preloaded)
+      observer_->observe_scan(*read.plan, ScanOutcome::kHit);
     plan_ = read.plan;
     ++context_.statistics.view_hit_count;
     return read.send_result(
@@ -262,9 +280,17 @@ void ViewDriver::handle_answer(Item& item, exec::ViewAnswer answer) {
   loads_.at(answer.load_id).reads.push_back(std::move(item.read));
 }
 
+void ViewDriver::schedule_load(exec::ViewLoad load, const IssuedTimestamp& snapshot) {
+  loads_.try_emplace(load.id);
+  feed_->run_with_next_round([driver = weak_from_this(), load = std::move(load), snapshot] mutable {
+    const std::shared_ptr<ViewDriver> self = driver.lock();
+    if (self != nullptr && !self->is_stopped()) self->start_load(std::move(load), snapshot);
+  });
+}
+
 void ViewDriver::start_load(exec::ViewLoad load, const IssuedTimestamp& snapshot) {
   const TabletSet& tablets = feed_->get_tablets();
-  std::shared_ptr<void>& operation = loads_[load.id].operation;
+  std::shared_ptr<void>& operation = loads_.at(load.id).operation;
   context_.views.get_metrics().add_count(ViewCounter::kSliceLoads);
   const ScanOptions options{
       .snapshot = Snapshot{.timestamp = snapshot.timestamp,

@@ -1,6 +1,8 @@
 // Performs the I/O of one exec::View, and runs its work on the executor.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <map>
 #include <memory>
@@ -95,7 +97,8 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
   /// One step, scan, update or result of a load.
   struct Item {
     bool is_urgent() const {
-      return read != nullptr || on_done != nullptr || std::holds_alternative<LoadResult>(work);
+      return on_done != nullptr || std::holds_alternative<ViewScan>(work) ||
+             std::holds_alternative<LoadResult>(work);
     }
     /// Returns null unless it is a step.
     const FeedStep* find_step() const {
@@ -104,6 +107,7 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
     }
 
     ViewWork work;
+    /// Null for a ViewScan that only starts a load.
     std::unique_ptr<ViewRead> read;
     UpdateCallback on_done;
     /// That of the view during `work`. Set when the item leaves the queue.
@@ -115,6 +119,9 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
     std::vector<std::unique_ptr<ViewRead>> reads;
   };
 
+  /// Lets the load of a new slice overlap the round of `read`.
+  void preload_slice(ViewRead& read);
+  void schedule_load(exec::ViewLoad load, const IssuedTimestamp& snapshot);
   void start_load(exec::ViewLoad load, const IssuedTimestamp& snapshot);
   void enqueue_item(Item item);
   Item dequeue_item();
@@ -152,6 +159,8 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
   std::unique_ptr<PartialResultRead> gap_read_;
   const std::shared_ptr<void> read_token_ = std::make_shared<char>();
   std::map<uint64_t, Load> loads_;
+  /// The hashes of the slices that the view probably has. No answer depends on them.
+  absl::flat_hash_set<uint64_t> requested_slices_;
   /// As of the last task.
   uint64_t covered_row_count_ = 0;
   size_t size_bytes_ = 0;

@@ -58,6 +58,8 @@ class ViewRead {
   /// The loads for which it has waited, and the rounds.
   uint32_t load_count = 0;
   uint32_t round_count = 0;
+  /// It has started the load of its slice before its round.
+  bool is_preloaded = false;
   /// Shared by the reads of one view.
   std::shared_ptr<void> view_token;
 

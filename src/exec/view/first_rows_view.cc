@@ -77,12 +77,17 @@ Result<void> FirstRowsView::apply_row(Slice& slice, const ColumnBatch& source, u
   return {};
 }
 
-Result<ViewAnswer> FirstRowsView::answer_scan(const ViewPlan& plan) {
+std::string FirstRowsView::encode_slice_key(const ViewPlan& plan) {
   std::string key;
   ByteWriter writer(key);
   for (const GroupKeyFilter& filter : plan.get_slice_filters()) {
     write_value(writer, view_value(filter.accepted_values.front()));
   }
+  return key;
+}
+
+Result<ViewAnswer> FirstRowsView::answer_scan(const ViewPlan& plan) {
+  std::string key = encode_slice_key(plan);
   std::vector<Bounds> accepted_values;
   for (const MovingBound& bound : plan.get_bounds()) {
     accepted_values.push_back(bound.get_accepted_values());

@@ -19,6 +19,8 @@ class FirstRowsView final : public View {
  public:
   FirstRowsView(const ViewPlan& plan, const ViewOptions& options);
 
+  static std::string encode_slice_key(const ViewPlan& plan);
+
   Result<void> apply_steps(std::span<const ChangeStep* const> steps) override;
   Result<ViewAnswer> answer_scan(const ViewPlan& plan) override;
   Result<void> finish_load(uint64_t load_id, Result<ColumnBatch> rows) override;

@@ -337,6 +337,49 @@ TEST_F(ViewTest, maintains_the_first_rows_of_each_value_of_a_parameter) {
   EXPECT_LE(sum_metric("nyala_scanned_rows_total"), 12 * 1000);
 }
 
+TEST_F(ViewTest, loads_the_first_rows_of_a_new_value_during_the_round_of_its_scan) {
+  start_filled_cluster();
+  increment_rows(500, 1000);
+  const auto read_first_key = [&](int64_t count) {
+    return check_ok(
+               collect_rows({.filter = make_comparison(kEqual, get_column(kCountColumn), count),
+                             .projections = {get_column(kKeyColumn)},
+                             .sort_keys = {{0}},
+                             .limit = 1}))
+        .batches.at(0)
+        .columns[0]
+        .get_int64(0);
+  };
+  while (get_hit_count() == 0) ASSERT_EQ(read_first_key(1), 0);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(20ms);
+  // The load does not have this write, but the round does.
+  increment_rows(7, 8);
+  const MonotonicTime start_time = get_time();
+  EXPECT_EQ(read_first_key(2), 7);
+  EXPECT_LT(get_time() - start_time, 30ms);
+  EXPECT_EQ(get_hit_count(), 2);
+}
+
+TEST_F(ViewTest, shares_the_fetch_of_a_round_with_lookups) {
+  CreateTable definition = make_count_table(8);
+  definition.schema.columns[1].is_indexed = true;
+  start_filled_cluster(std::move(definition));
+  count_misses({1000, 1000});
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(5ms);
+  ScanPlan lookup = make_plan();
+  lookup.filter = make_comparison(kEqual, get_column(kCountColumn), int64_t{2});
+  // The last two wait for the round after that of the first.
+  std::vector<Timestamp> timestamps(3);
+  for (Timestamp& timestamp : timestamps) {
+    client_->collect_rows(
+        table_, &timestamp == &timestamps[1] ? make_totals_plan() : lookup, {},
+        [&](Result<ScanResult> result) { timestamp = check_ok(std::move(result)).timestamp; });
+    get_simulation().run_for(100us);
+  }
+  wait_until([&] { return !std::ranges::contains(timestamps, Timestamp()); });
+  EXPECT_EQ(timestamps[1], timestamps[2]);
+}
+
 TEST_F(ViewTest, returns_only_the_first_rows_of_the_tablets_of_a_scan_part) {
   start_filled_cluster();
   const auto read_first_keys = [&] {
