@@ -15,6 +15,7 @@
 #include "tserver/maintenance/scrubber.h"
 #include "tserver/read/open_scans.h"
 #include "tserver/read/read_service.h"
+#include "tserver/replay_monitor.h"
 #include "tserver/split/tablet_splitter.h"
 #include "tserver/timestamp/catalog_command.h"
 #include "tserver/transaction/aborted_chunk_collector.h"
@@ -143,7 +144,14 @@ class TabletServer final : public Server, public TabletService {
     return registry_.get_unsaved_tablets().open_file(data_directory_ + "/unsaved-tablets");
   }
 
-  bool is_ready() const override { return member_->is_ready(); }
+  bool is_ready() const override {
+    if (!member_->is_ready() || !replay_) return false;
+    if (!replay_->has_finished()) {
+      replay_->observe_replicas(host_->get_replica_statuses(),
+                                environment_.get_loop().get_monotonic_time());
+    }
+    return replay_->has_finished();
+  }
   Result<void> check_health() const override {
     return budget_.check_pinned_bytes().and_then([&] { return member_->check_health(); });
   }
@@ -151,6 +159,8 @@ class TabletServer final : public Server, public TabletService {
 
   void start_service(RpcServer& rpc_server, ReplicaHost& host) override {
     host_ = &host;
+    replay_ = std::make_unique<ReplayMonitor>(host.get_replica_statuses(),
+                                              environment_.get_loop().get_monotonic_time());
     registry_.get_unsaved_tablets().reserve_space();
     timestamps_.emplace(environment_, rpc_server, host, member_->get_timestamp_membership(),
                         member_->get_server_id(), local_address_, master_addresses_);
@@ -438,6 +448,8 @@ class TabletServer final : public Server, public TabletService {
   TabletRegistry registry_;
   MaintenanceScheduler scheduler_;
   Scrubber scrubber_;
+  /// Null before start_service.
+  std::unique_ptr<ReplayMonitor> replay_;
   /// See pb::TabletReport::is_closed.
   std::set<TabletId> closed_ids_;
   uint64_t last_activity_count_ = 0;

@@ -1,5 +1,6 @@
 #include "protocol/timestamp_protocol.h"
 #include "scenario/tserver/tserver_fixture.h"
+#include "tserver/replay_monitor.h"
 
 namespace nyala {
 namespace {
@@ -83,6 +84,24 @@ TEST_F(WriteTest, applies_a_retry_once_after_flushes_and_a_power_loss_of_every_s
   for (SimulatedNode& node : cluster_->get_tservers()) restart_node(node);
   EXPECT_EQ(deliver_write(write).commit_timestamp, first.commit_timestamp);
   EXPECT_EQ(scan_totals(find_leader()), (Totals{10, 10}));
+}
+
+TEST_F(WriteTest, restarted_server_is_ready_after_its_replay_or_without_a_majority) {
+  constexpr int64_t kWriteCount = 200;
+  start_cluster();
+  for (int64_t key = 0; key < kWriteCount; ++key) deliver_write(make_write(key, 1));
+  SimulatedNode& node = find_follower();
+  const auto measure_restart = [&] {
+    node.get_machine().kill_process();
+    const MonotonicTime start_time = cluster_->get_simulation().get_time();
+    check_ok(node.start_server());
+    EXPECT_TRUE(wait_until([&] { return node.get_server()->is_ready(); }));
+    return cluster_->get_simulation().get_time() - start_time;
+  };
+  EXPECT_LT(measure_restart(), ReplayMonitor::kMaxStallDuration);
+  EXPECT_EQ(scan_totals(node, latest_snapshot_), (Totals{kWriteCount, kWriteCount}));
+  set_isolated(node, true);
+  EXPECT_GE(measure_restart(), ReplayMonitor::kMaxStallDuration);
 }
 
 TEST_F(WriteTest, copies_the_retry_records_to_a_rebuilt_replica) {
