@@ -169,5 +169,23 @@ TEST(StoreConcurrencyTest, scans_are_exact_during_writes_flushes_merges_and_evic
   std::filesystem::remove_all(directory);
 }
 
+// The data exceeds the cache, so the flushes save many updates in runs. The seed draws many keys.
+TEST(StoreConcurrencyTest, scans_are_exact_while_write_runs_are_saved_and_folded) {
+  constexpr uint64_t kSeed = 3;
+  const std::filesystem::path directory =
+      std::filesystem::path(::testing::TempDir()) / fmt::format("nyala-runs-{}", getpid());
+  const auto environment = check_ok(create_real_environment({}));
+  environment->get_version_gate().observe_cluster_version(kSupportedVersions.newest);
+  const auto context = StorageContext::create_context(
+      *environment,
+      {.block_cache_bytes = 10'000, .rows_per_block = 256, .max_rowset_row_count = 256});
+  ConcurrentRun(*context, directory, kSeed).run_threads(kSeed);
+  RecordProperty("section_read_count",
+                 static_cast<int>(get_counter(environment->get_metrics(),
+                                              "nyala_storage_run_section_reads_total", "")
+                                      .Value()));
+  std::filesystem::remove_all(directory);
+}
+
 }  // namespace
 }  // namespace nyala::storage::testing

@@ -134,7 +134,7 @@ struct StoreState final : CacheMember {
   bool has_unsaved_merge ABSL_GUARDED_BY(mutex) = false;
   /// An index has been dropped since the last flush began, or a live rowset has an incomplete one.
   bool has_unsaved_index_change ABSL_GUARDED_BY(mutex) = false;
-  /// A rowset has write runs and costly reads.
+  /// A rowset has write runs and costly reads. Each further read of it sets this again.
   bool is_fold_due ABSL_GUARDED_BY(mutex) = false;
   /// Files that the manifest does not reference. A flush removes those that nothing else does.
   FileMap unreferenced_files ABSL_GUARDED_BY(mutex);

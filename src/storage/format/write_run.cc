@@ -14,6 +14,7 @@ Result<void> RunWriter::add_section(RunSection section, std::string_view records
   section.location = {run_.section_bytes, extent.size, extent.checksum};
   run_.section_bytes += extent.size;
   run_.record_count += static_cast<uint32_t>(section.rows.size());
+  run_.record_bytes += static_cast<uint32_t>(records.size());
   index_.push_back(std::move(section));
   return {};
 }
@@ -86,10 +87,12 @@ void write_run_reference(ByteWriter& writer, const WriteRun& run) {
   write_extent(writer, run.index);
   writer.write_varint(run.section_bytes);
   writer.write_varint(run.record_count);
+  writer.write_varint(run.record_bytes);
 }
 
 WriteRun read_run_reference(ByteReader& reader, const FileMap& files) {
-  WriteRun run{read_extent(reader, files), read_uint32(reader), read_uint32(reader)};
+  WriteRun run{read_extent(reader, files), read_uint32(reader), read_uint32(reader),
+               read_uint32(reader)};
   if (!run.index || run.section_bytes > run.index.offset || run.get_size_bytes() > UINT32_MAX)
     reader.mark_failed();
   return run;

@@ -28,6 +28,8 @@ struct WriteRun {
   Extent index;
   uint32_t section_bytes = 0;
   uint32_t record_count = 0;
+  /// Before compression.
+  uint32_t record_bytes = 0;
 };
 
 struct SectionLocation {

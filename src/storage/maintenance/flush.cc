@@ -40,6 +40,7 @@ class Flush final : public FlushJob {
   /// Destroyed by run_flush, off the writer's thread.
   RowsetList expired_rowsets_;
   DurableState result_;
+  bool has_postponed_fold_ = false;
   /// The file's buffer, and the descriptions of blocks that are not installed yet.
   MemoryCharge working_memory_{state_->context.working_memory};
 };
@@ -162,6 +163,7 @@ Result<Manifest> Flush::write_rowsets(const FlushTarget& target) {
     manifest.rowsets.push_back(flushed.entry);
   }
   state_->context.metrics.flush_undo_bytes.Increment(static_cast<double>(flusher.get_undo_bytes()));
+  has_postponed_fold_ = flusher.has_postponed_fold();
   manifest.files = result_.file_usage.get_files();
   return manifest;
 }
@@ -209,9 +211,7 @@ void Flush::install_result() {
   state.durable = std::move(result_);
   state.stored_data.set_bytes(state.durable.file_usage.get_row_bytes());
   state.has_unsaved_merge = false;
-  state.is_fold_due = std::ranges::any_of(state.live->get_rowsets(), [](const auto& rowset) {
-    return rowset->has_runs() && rowset->has_costly_reads();
-  });
+  state.is_fold_due = has_postponed_fold_;
   // After a schema change during the flush, another one must examine the indexes.
   state.has_unsaved_index_change &=
       state.layout != layout_ ||

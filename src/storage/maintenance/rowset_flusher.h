@@ -44,6 +44,7 @@ class RowsetFlusher {
   /// Sets the directory and the summary in `flushed.entry`, its blocks, pins and runs, and
   /// FlushedIndex::changed_blocks.
   Result<void> flush_rowset(FlushedRowset& flushed);
+  bool has_postponed_fold() const { return run_flusher_.has_postponed_fold(); }
   uint64_t get_undo_bytes() const { return undo_flusher_.get_written_bytes(); }
 
  private:

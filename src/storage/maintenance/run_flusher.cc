@@ -10,8 +10,9 @@ namespace {
 /// A rowset is folded once it has a deferred write for every 10 to 20 rows. The threshold varies by
 /// rowset, or evenly scattered writes would make one flush fold all of them.
 constexpr double kMinRowsPerWriteAtFold = 10;
-/// It is also folded if the unsaved writes of a block have this size, which takes long strings.
-constexpr size_t kMaxUnsavedBlockBytes = 64 << 10;
+/// It must be folded once they have this mean size per block, which bounds the memory for merging
+/// its runs and for reading the writes of a block.
+constexpr size_t kMaxRecordBytesPerBlock = 64 << 10;
 /// A run is merged with the later ones once those have this multiple of its records. A record is so
 /// written about three times before its fold, if each flush has one for every block.
 constexpr size_t kMergeRatio = 5;
@@ -32,8 +33,12 @@ void add_column_summary(std::vector<StoredRowset::Column>& columns, ColumnId id,
 RunFlusher::RunFlusher(StoreState& state, const FlushTarget& target)
     : state_(state),
       target_(target),
-      remaining_fold_block_count_(
-          static_cast<int64_t>(state.context.get_cache_limit_bytes() / 4 / kFoldBytesPerBlock)) {}
+      remaining_memory_bytes_(static_cast<int64_t>(state.context.get_cache_limit_bytes() / 4)) {
+  if (!state.context.exceeds_cache()) return;
+  // A fold that could wait must not fail a flush, which may be needed to free space.
+  FileSystem& file_system = state.context.environment.get_file_system();
+  remaining_disk_bytes_ = file_system.get_free_bytes(state.directory).value_or(UINT64_MAX) / 4;
+}
 
 bool RunFlusher::has_work(const Rowset& rowset) const {
   if (rowset.has_deferred_write(target_.timestamp)) return true;
@@ -53,9 +58,18 @@ bool RunFlusher::is_fold_due(const Rowset& rowset, size_t unsaved_count) {
       kMinRowsPerWriteAtFold * (1 + Random(hash_bytes(rowset.min_key)).draw_fraction());
   const bool has_many_writes =
       static_cast<double>(record_count) * rows_per_write >= static_cast<double>(rowset.row_count);
-  if (remaining_fold_block_count_ < 0 || (!has_many_writes && !rowset.has_costly_reads()))
+  if (!has_many_writes && !rowset.has_costly_reads()) return false;
+  // At worst, a fold rewrites every page.
+  uint64_t disk_bytes = 0;
+  for (const StoredRowset::Usage& usage : rowset.get_stored()->usages)
+    disk_bytes += usage.size_bytes;
+  if (disk_bytes > remaining_disk_bytes_) return false;
+  if (remaining_memory_bytes_ < 0) {
+    has_postponed_fold_ |= rowset.has_costly_reads();
     return false;
-  remaining_fold_block_count_ -= static_cast<int64_t>(rowset.get_block_count());
+  }
+  remaining_disk_bytes_ -= disk_bytes;
+  remaining_memory_bytes_ -= static_cast<int64_t>(rowset.get_block_count() * kFoldBytesPerBlock);
   return true;
 }
 
@@ -69,17 +83,18 @@ bool RunFlusher::capture_writes(const Rowset& rowset) {
     return false;
   }
   size_t unsaved_count = 0;
+  size_t record_bytes = 0;
+  for (const WriteRun& run : stored->runs) record_bytes += run.record_bytes;
   for (uint32_t index = 0; index < rowset.get_block_count(); ++index) {
     const DeferredWrites* writes = rowset.find_deferred_writes(index);
     if (writes == nullptr || writes->get_first_timestamp() > target_.timestamp) continue;
-    if (writes->get_layout().get() != &target_.layout ||
-        writes->get_size_bytes() > kMaxUnsavedBlockBytes) {
-      return false;
-    }
+    if (writes->get_layout().get() != &target_.layout) return false;
+    record_bytes += writes->get_size_bytes();
     unsaved_count += writes->get_record_count();
     captured_.push_back({index, writes->collect_chunks()});
   }
-  return (rowset.has_runs() || unsaved_count != 0) && !is_fold_due(rowset, unsaved_count);
+  return record_bytes != 0 && record_bytes < kMaxRecordBytesPerBlock * rowset.get_block_count() &&
+         !is_fold_due(rowset, unsaved_count);
 }
 
 size_t RunFlusher::choose_kept_count(std::span<const WriteRun> runs,

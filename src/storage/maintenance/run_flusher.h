@@ -28,6 +28,8 @@ class RunFlusher {
   /// Adds the runs of `previous` and the captured writes to the summary in `flushed.entry`. Sets
   /// FlushedRowset::runs and FlushedIndex::changed_blocks.
   Result<void> write_run(const StoredRowset& previous, FlushedRowset& flushed);
+  /// Returns true if a rowset with costly reads has exceeded this flush's memory for folds.
+  bool has_postponed_fold() const { return has_postponed_fold_; }
 
  private:
   struct CapturedBlock {
@@ -54,8 +56,10 @@ class RunFlusher {
   StoreState& state_;
   const FlushTarget& target_;
   std::vector<CapturedBlock> captured_;
-  /// How many more blocks this flush folds unless it has to.
-  int64_t remaining_fold_block_count_;
+  /// What is left for the folds that could wait.
+  int64_t remaining_memory_bytes_;
+  uint64_t remaining_disk_bytes_ = UINT64_MAX;
+  bool has_postponed_fold_ = false;
 };
 
 }  // namespace nyala::storage

@@ -61,6 +61,9 @@ class RunFlusherTest : public ::testing::Test {
       for (int64_t& version : versions.extend_int64(keys.size()))
         version = static_cast<int64_t>(random_() >> 8);
     }
+    write_batch(batch, time_step);
+  }
+  void write_batch(const WriteBatch& batch, Duration time_step = 1s) {
     now_ = add_duration(now_, time_step);
     std::vector<RowOutcome> outcomes;
     check_ok(store_->apply_operations(now_, encode_batch(batch), outcomes));
@@ -176,6 +179,34 @@ TEST_F(RunFlusherTest, repeated_scans_make_a_fold_due) {
   flush_store();
   EXPECT_TRUE(read_runs().empty());
   EXPECT_EQ(0, measure_counter("run_section_reads", [&] { expect_model_contents(); }));
+}
+
+TEST_F(RunFlusherTest, fold_waits_for_free_disk_space) {
+  update_each_block(7);
+  flush_store();
+  for (size_t count = 0; count < BlockGroup::kScansPerFold; ++count) expect_model_contents();
+  // The disk reports no free space, but has enough once the flush writes.
+  machine_.machine.set_disk_full(true);
+  machine_.environment->before_file_operation = [&] { machine_.machine.set_disk_full(false); };
+  flush_store();
+  EXPECT_FALSE(read_runs().empty());
+  EXPECT_LT(store_->get_status().cleanup_score, 1);
+}
+
+TEST_F(RunFlusherTest, long_strings_are_folded_early_however_well_they_compress) {
+  constexpr ColumnId kTextColumn{3};
+  model_.schema.columns.push_back({kTextColumn, "text", {TypeKind::kText}});
+  store_->alter_schema(model_.schema);
+  for (int64_t key = 0; key == 0 || !read_runs().empty(); ++key) {
+    ASSERT_LT(key, 40);
+    WriteBatch batch{{.kind = kUpdate, .assignments = {{kTextColumn}}},
+                     {1, {Column({TypeKind::kInt64}), Column({TypeKind::kText})}}};
+    batch.rows.columns[0].append_int64(key);
+    batch.rows.columns[1].append_bytes(std::string(32 << 10, 'a'));
+    write_batch(batch);
+    flush_store();
+  }
+  expect_model_contents();
 }
 
 // The delta of an update in place has the rows that were written after the time of the base.

@@ -30,7 +30,7 @@ class DeferredWrites {
 
   /// Makes the next write apply the records instead of adding one.
   void mark_full() { is_full_ = true; }
-  bool is_full() const { return is_full_; }
+  bool is_full() const { return is_full_ || get_size_bytes() >= kMaxSizeBytes; }
   size_t get_size_bytes() const { return log_.get_size_bytes(); }
 
   /// Returns the latest value that a record gives the cell. It is valid until discard_through.
@@ -54,6 +54,8 @@ class DeferredWrites {
 
  private:
   static constexpr size_t kRowFilterBits = 1024;
+  /// A flush, a scan or a write applies all records at once, to a private copy of the pages.
+  static constexpr size_t kMaxSizeBytes = 2 << 20;
 
   void count_record(Timestamp timestamp, size_t row);
 

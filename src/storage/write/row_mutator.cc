@@ -11,8 +11,6 @@ constexpr size_t kInitialPageCapacity = 8;
 /// A block defers at most one write for this many rows of a full block, which bounds what a scan
 /// must apply. A block that gets more between two folds is worth its pages.
 constexpr size_t kRowsPerDeferredWrite = 8;
-/// A flush, a scan or a write applies all of them at once, to a private copy of the pages.
-constexpr size_t kMaxDeferredBytes = 2 << 20;
 /// Replaces an intermediate version of a string in an undo record.
 constexpr ValueView kPlaceholderValue = std::string_view("-");
 
@@ -28,18 +26,14 @@ constexpr ValueView kPlaceholderValue = std::string_view("-");
 }
 
 bool RowMutator::can_defer_more(const Block& block) const {
+  if (layout_.has_long_default()) return false;
   size_t record_count = 0;
-  size_t size_bytes = 0;
   if (const DeferredWrites* unsaved = block.deferred.get()) {
     if (unsaved->get_layout().get() != &layout_ || unsaved->is_full()) return false;
     record_count = unsaved->get_record_count();
-    size_bytes = unsaved->get_size_bytes();
   }
-  if (const SavedWrites* saved = block.saved_writes.get()) {
-    record_count += saved->get_record_count(block.get_index());
-    size_bytes += saved->get_size_bytes(block.get_index());
-  }
-  if (size_bytes >= kMaxDeferredBytes || layout_.has_long_default()) return false;
+  if (block.saved_writes != nullptr)
+    record_count += block.saved_writes->get_record_count(block.get_index());
   return record_count * kRowsPerDeferredWrite < state_.context.options.rows_per_block ||
          state_.context.should_inject_deferral("storage.postpone_fold");
 }

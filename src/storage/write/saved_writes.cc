@@ -82,7 +82,6 @@ void SavedWrites::add_section(size_t run_index, SectionLocation location,
   sections_.push_back(
       {location, static_cast<uint32_t>(run_index), static_cast<uint32_t>(rows.size())});
   rows_.append_range(rows);
-  blocks_.back().size_bytes += location.size;
 }
 
 Result<std::shared_ptr<const SavedWrites>> SavedWrites::read_indexes(

@@ -31,8 +31,6 @@ class SavedWrites {
 
   size_t get_block_count() const { return blocks_.size() - 1; }
   size_t get_record_count(size_t block_index) const { return get_rows(block_index).size(); }
-  /// Returns the size of the block's sections.
-  size_t get_size_bytes(size_t block_index) const { return blocks_[block_index].size_bytes; }
   /// Returns 0 if the block has no record.
   Timestamp get_last_timestamp(size_t block_index) const {
     return blocks_[block_index].last_timestamp;
@@ -52,7 +50,6 @@ class SavedWrites {
     /// Into sections_ and rows_.
     uint32_t first_section = 0;
     uint32_t first_row = 0;
-    uint64_t size_bytes = 0;
     Timestamp last_timestamp;
   };
   struct Section {
@@ -69,7 +66,6 @@ class SavedWrites {
     return {rows_.data() + blocks_[block_index].first_row,
             rows_.data() + blocks_[block_index + 1].first_row};
   }
-  /// Adds it to the last element of blocks_.
   void add_section(size_t run_index, SectionLocation location, std::span<const uint16_t> rows);
 
   const std::shared_ptr<const StoredRowset> rowset_;
