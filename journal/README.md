@@ -71,6 +71,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [MERGE, updates of a key and writes in WITH](design/merge-and-writes-in-with.md)
 - [A minimum commit time in each prepare](design/minimum-commit-time.md)
 - [Caching the blocks in which a moving bound lies](design/moving-bounds.md)
+- [Scans of minute-old snapshots](design/old-snapshots.md)
 - [One commit for a driver's batch](design/one-commit-per-batch.md)
 - [Committing in one durable round](design/one-round-commit.md)
 - [The cost of a one-row log entry](design/one-row-entries.md)

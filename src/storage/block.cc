@@ -24,13 +24,18 @@ void OldVersionCache::add_page(Timestamp timestamp, size_t row_count, size_t slo
                                const Page& page) {
   auto version = std::ranges::find(versions_, timestamp, &OldVersion::timestamp);
   if (version == versions_.end()) {
-    if (versions_.size() == kMaxVersionCount) versions_.erase(versions_.begin());
+    if (std::ssize(versions_) == kMaxVersionCount)
+      versions_.erase(std::ranges::min_element(versions_, {}, &OldVersion::is_leased));
     version = versions_.insert(versions_.end(), {timestamp, row_count});
   }
   if (page) {
     version->pages.resize(std::max(version->pages.size(), slot_index + 1));
     version->pages[slot_index] = page;
   }
+  update_charge();
+}
+
+void OldVersionCache::update_charge() {
   size_t size_bytes = 0;
   for (const OldVersion& cached : versions_) {
     size_bytes += sizeof cached + cached.pages.size() * sizeof(Page);
@@ -39,9 +44,18 @@ void OldVersionCache::add_page(Timestamp timestamp, size_t row_count, size_t slo
   charge_.set_bytes(size_bytes);
 }
 
-void OldVersionCache::clear_versions() {
-  std::vector<OldVersion>().swap(versions_);
-  charge_.set_bytes(0);
+void OldVersionCache::mark_leased_versions(std::span<const Timestamp> leases) {
+  for (OldVersion& version : versions_) {
+    version.is_leased = std::ranges::binary_search(leases, version.timestamp);
+    if (version.is_leased) usage_.record_costly_use();
+  }
+}
+
+void OldVersionCache::retain_leased_versions(std::span<const Timestamp> leases) {
+  mark_leased_versions(leases);
+  std::erase_if(versions_, [](const OldVersion& version) { return !version.is_leased; });
+  versions_.shrink_to_fit();
+  update_charge();
 }
 
 std::vector<Slot> create_slots(const ColumnLayout& layout, const StoredPageList& pages) {
@@ -137,7 +151,6 @@ void Block::complete_flush(const BlockImage& image, const ColumnLayout& layout,
   if ((has_slots() || stored_pages != nullptr) && image.pages != nullptr)
     stored_pages = image.pages;
   undo.discard_through(flush_timestamp);
-  old_versions.clear_versions();
   report_change();
   if (has_deferred_write(flush_timestamp)) discard_deferred_writes(flush_timestamp);
   has_dirty_page = has_only_dirty_pages = false;

@@ -98,6 +98,7 @@ struct OldVersion {
   size_t row_count = 0;
   /// By slot. Any page may be absent.
   std::vector<Page> pages;
+  bool is_leased = false;
 };
 
 /// Lets the chunks of a long scan, and repeated scans of one snapshot, revert a block only once.
@@ -108,14 +109,26 @@ class OldVersionCache {
   const OldVersion* find_version(Timestamp timestamp);
   /// Adds the version if it is absent, and `page` to it if that is present.
   void add_page(Timestamp timestamp, size_t row_count, size_t slot_index, const Page& page);
-  void clear_versions();
+  /// Makes the versions at the ascending `leases` the last to be replaced or evicted.
+  void mark_leased_versions(std::span<const Timestamp> leases);
+  /// The same, and removes the other versions.
+  void retain_leased_versions(std::span<const Timestamp> leases);
+  /// One version is left to the snapshots without a lease.
+  bool can_add_leased_version() const {
+    return std::ranges::count_if(versions_, &OldVersion::is_leased) + 1 < kMaxVersionCount;
+  }
   /// One step of the eviction policy.
   void age_versions() {
-    if (!versions_.empty() && usage_.advance_age()) clear_versions();
+    if (!versions_.empty() && usage_.advance_age()) retain_leased_versions({});
   }
 
+  /// Of cache_leased_version. It outlives an eviction, so that flushes do not repeat that work.
+  Timestamp last_prepared_timestamp;
+
  private:
-  static constexpr size_t kMaxVersionCount = 4;
+  static constexpr ptrdiff_t kMaxVersionCount = 4;
+
+  void update_charge();
 
   /// In the order of their addition.
   std::vector<OldVersion> versions_;

@@ -69,6 +69,8 @@ class ModelRun {
                  seed % 4 == 0 ? kSupportedVersions.oldest : kSupportedVersions.newest),
         aggregations_(~seed) {
     store_ = TabletStore::create_store(*machine_.context, directory_, initial_schema_);
+    // The blocks are too small to get enough undo for that.
+    if (seed % 3 == 0) machine_.fault_probabilities["storage.cache_leased_version"] = 0.5;
     change_policy();
   }
 
@@ -78,7 +80,8 @@ class ModelRun {
 
   /// Makes nearly all writes stay deferred across flushes.
   void postpone_folds() {
-    machine_.fault_probabilities = {{"storage.defer_write", 0.99}, {"storage.postpone_fold", 0.95}};
+    machine_.fault_probabilities.insert(
+        {{"storage.defer_write", 0.99}, {"storage.postpone_fold", 0.95}});
   }
   /// Covers the restarts too.
   double count_run_section_reads() {

@@ -758,6 +758,27 @@ TEST_F(TabletStoreTest, repeated_scan_of_an_old_snapshot_reads_no_undo) {
   EXPECT_EQ(read_count, machine_.get_counter_value("undo_reads"));
 }
 
+TEST_F(TabletStoreTest, first_read_of_a_leased_snapshot_of_hot_rows_reads_no_undo) {
+  write_rows(kInsert, make_keys(0, 300));
+  const Timestamp timestamp = now_;
+  store_->set_history_policy({.window = 10s, .leased_timestamps = {timestamp}});
+  for (int round = 1; round <= 200; ++round) {
+    write_rows(kUpsert, make_keys(0, 310));
+    if (round % 50 == 0) flush_store();
+  }
+  write_rows(kUpdate, make_keys(0, 300));
+  const double read_count = machine_.get_counter_value("undo_reads");
+  expect_model_contents(timestamp);
+  EXPECT_EQ(read_count, machine_.get_counter_value("undo_reads"));
+
+  // An evicted version is rebuilt by its next reader, and not by each flush.
+  machine_.context->set_block_cache_limit(0);
+  machine_.context->set_block_cache_limit(machine_.options.block_cache_bytes);
+  flush_store();
+  EXPECT_EQ(read_count, machine_.get_counter_value("undo_reads"));
+  expect_model_contents(timestamp);
+}
+
 TEST_F(TabletStoreTest, merge_backlog_counts_overlapping_rowsets_until_they_are_merged) {
   std::vector<int64_t> keys = make_keys(0, 10 * 1024);
   std::ranges::shuffle(keys, random_);

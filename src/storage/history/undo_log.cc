@@ -138,6 +138,7 @@ Result<size_t> split_records(std::string_view records, Timestamp timestamp,
 
 void RevertSet::select_columns(std::span<const ColumnInfo* const> columns) {
   selection_.emplace(columns.begin(), columns.end());
+  complete_rows_.reset();
 }
 
 const ColumnInfo* RevertSet::find_column(ColumnId id) const {
@@ -146,11 +147,17 @@ const ColumnInfo* RevertSet::find_column(ColumnId id) const {
   return column != selection_->end() ? *column : nullptr;
 }
 
-bool RevertSet::is_row_complete(size_t row) const {
-  return selection_ && std::ranges::all_of(*selection_, [&](const ColumnInfo* column) {
-           const ColumnCells* cells = columns_.empty() ? nullptr : columns_[column->slot].get();
-           return cells != nullptr && is_bit_set(cells->has_row.data(), row);
-         });
+bool RevertSet::is_row_complete(size_t row) {
+  if (!selection_) return false;
+  if (complete_rows_ != nullptr && is_bit_set(complete_rows_->data(), row)) return true;
+  const bool is_complete = std::ranges::all_of(*selection_, [&](const ColumnInfo* column) {
+    const ColumnCells* cells = columns_.empty() ? nullptr : columns_[column->slot].get();
+    return cells != nullptr && is_bit_set(cells->has_row.data(), row);
+  });
+  if (!is_complete) return false;
+  if (complete_rows_ == nullptr) complete_rows_ = std::make_unique<RowBitmap>();
+  set_bit(complete_rows_->data(), row);
+  return true;
 }
 
 Result<void> RevertSet::add_record(const UndoRecord& record, UndoRecordBuilder* first_changes) {

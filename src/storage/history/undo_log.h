@@ -188,10 +188,12 @@ class RevertSet {
   /// Returns nullptr unless the column is selected.
   const ColumnInfo* find_column(ColumnId id) const;
   /// Returns true if there is a selection, and `row` has a cell in each of its columns.
-  bool is_row_complete(size_t row) const;
+  bool is_row_complete(size_t row);
 
   const ColumnLayout& layout_;
   std::optional<absl::InlinedVector<const ColumnInfo*, 8>> selection_;
+  /// With a selection: some of the rows that is_row_complete is true for. Allocated on first use.
+  std::unique_ptr<RowBitmap> complete_rows_;
   size_t row_limit_ = kMaxBlockRows;
   /// By slot. Allocated on first use.
   std::vector<std::unique_ptr<ColumnCells>> columns_;

@@ -1,5 +1,6 @@
 #include "storage/maintenance/flush.h"
 
+#include "storage/history/leased_versions.h"
 #include "storage/maintenance/index_flusher.h"
 #include "storage/maintenance/merge.h"
 
@@ -23,6 +24,7 @@ class Flush final : public FlushJob {
   Result<Manifest> write_rowsets(const FlushTarget& target);
   Result<void> commit_file(DataFileWriter& writer);
   void install_result();
+  void cache_leased_versions();
   void remove_obsolete_files();
 
   const std::shared_ptr<StoreState> state_;
@@ -36,7 +38,11 @@ class Flush final : public FlushJob {
   TimestampSet servable_;
   /// The store timestamps of servable_ and those of open snapshots.
   TimestampSet retained_;
+  /// Those of the leases and the open snapshots before timestamp_, ascending.
+  std::vector<Timestamp> leases_;
   std::vector<FlushedRowset> rowsets_;
+  /// The blocks that install_result has replaced.
+  std::vector<Block*> changed_blocks_;
   /// Destroyed by run_flush, off the writer's thread.
   RowsetList expired_rowsets_;
   DurableState result_;
@@ -74,6 +80,12 @@ Flush::Flush(std::shared_ptr<StoreState> shared_state, FlushMark mark,
   for (const Timestamp timestamp : state.open_snapshot_timestamps) {
     retained_.add_timestamp(timestamp);
   }
+  leases_ = state.open_snapshot_timestamps;
+  for (const Timestamp leased : state.policy.leased_timestamps) {
+    if (servable_.contains_timestamp(leased)) leases_.push_back(timestamps_.map_timestamp(leased));
+  }
+  std::erase_if(leases_, [&](Timestamp leased) { return leased >= timestamp_; });
+  std::ranges::sort(leases_);
   for (const std::shared_ptr<Rowset>& rowset : state.get_all_rowsets()) {
     rowsets_.push_back({rowset,
                         rowset->get_block_count(),
@@ -101,6 +113,8 @@ Result<void> Flush::run_flush() {
   RETURN_IF_ERROR(write_files());
   install_result();
   working_memory_.set_bytes(0);
+  cache_leased_versions();
+  rowsets_.clear();
   remove_obsolete_files();
   update_merge_score(*state_);
   context.metrics.flushes.Increment();
@@ -170,14 +184,14 @@ Result<Manifest> Flush::write_rowsets(const FlushTarget& target) {
 
 void Flush::install_result() {
   StoreState& state = *state_;
-  for (const FlushedRowset& flushed : std::exchange(rowsets_, {})) {
+  for (FlushedRowset& flushed : rowsets_) {
+    const std::vector<BlockImage> images = std::exchange(flushed.blocks, {});
     Rowset& rowset = *flushed.rowset;
     // The summary comes first, because it stands in for the slots that are evicted afterwards.
     if (flushed.entry.stored != rowset.get_stored()) {
       const StoreLock lock(state.mutex);
       if (flushed.runs) {
-        rowset.complete_run_flush(flushed.entry.stored, layout_, *flushed.runs, flushed.blocks,
-                                  timestamp_);
+        rowset.complete_run_flush(flushed.entry.stored, layout_, *flushed.runs, images, timestamp_);
       } else {
         rowset.complete_fold(flushed.entry.stored, layout_);
       }
@@ -187,15 +201,17 @@ void Flush::install_result() {
       changed.index->complete_flush(changed.stored);
     }
     if (flushed.runs) continue;
-    for (size_t index = 0; index < flushed.blocks.size(); ++index) {
+    for (size_t index = 0; index < images.size(); ++index) {
       BlockImage replaced;  // Destroyed after the lock is released.
       const StoreLock lock(state.mutex);
       Block& block = *rowset.blocks[index];
       replaced = block.get_image();
-      if (block.stored == flushed.blocks[index].block) {
+      if (block.stored == images[index].block) {
         block.update_metadata_charge();
       } else {
-        block.complete_flush(flushed.blocks[index], *layout_, timestamp_);
+        block.complete_flush(images[index], *layout_, timestamp_);
+        block.old_versions.retain_leased_versions(leases_);
+        changed_blocks_.push_back(&block);
       }
     }
   }
@@ -217,6 +233,14 @@ void Flush::install_result() {
       state.layout != layout_ ||
       !std::ranges::all_of(state.live->get_rowsets(), &RowsetIndexes::is_complete,
                            &Rowset::indexes);
+}
+
+void Flush::cache_leased_versions() {
+  if (leases_.empty()) return;
+  for (Block* block : changed_blocks_) {
+    // The flush has succeeded. A read of the block gets this error too, and reports it.
+    if (!cache_leased_version(*state_, *layout_, leases_, *block)) return;
+  }
 }
 
 void Flush::remove_obsolete_files() {

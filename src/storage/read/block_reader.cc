@@ -8,7 +8,7 @@ namespace nyala::storage {
 namespace {
 
 /// With more columns, ignoring the others saves nothing.
-constexpr size_t kMaxSelectedColumnCount = 8;
+constexpr size_t kMaxSelectedColumnCount = 16;
 
 void revert_cells(const ColumnInfo& column, std::span<const RevertSet::Cell> cells, Page& page) {
   const size_t row_count = page.get_row_count();
@@ -37,6 +37,21 @@ Result<std::string_view> read_undo_segment(const UndoSegment& segment, std::stri
   }
   if (records.data() != scratch.data()) scratch = records;
   return scratch;
+}
+
+void BlockReader::expect_columns(std::span<const ColumnInfo* const> columns) {
+  for (const ColumnInfo* column : columns) {
+    if (is_read_slot_.size() <= column->slot) is_read_slot_.resize(column->slot + 1);
+    if (!std::exchange(is_read_slot_[column->slot], true)) read_columns_.push_back(column);
+  }
+}
+
+const Page* BlockReader::find_old_page(const ColumnInfo& column) const {
+  if (block_->slots[column.slot].updated_at <= timestamp_) return nullptr;
+  const OldVersion* version = block_->old_versions.find_version(timestamp_);
+  return version != nullptr && column.slot < version->pages.size() && version->pages[column.slot]
+             ? &version->pages[column.slot]
+             : nullptr;
 }
 
 Result<size_t> BlockReader::open_block(StoreLock& lock, Block& block) {
@@ -69,17 +84,9 @@ Result<Page> BlockReader::read_page(const ColumnInfo& column) {
 }
 
 Result<Page> BlockReader::read_page(const ColumnInfo& column, PageLoader load_page) {
-  if (read_columns_.size() <= kMaxSelectedColumnCount &&
-      !std::ranges::contains(read_columns_, &column)) {
-    read_columns_.push_back(&column);
-  }
+  expect_columns(std::array{&column});
   StoreLock lock(state_.mutex);
-  if (block_->slots[column.slot].updated_at > timestamp_) {
-    const OldVersion* version = block_->old_versions.find_version(timestamp_);
-    if (version != nullptr && column.slot < version->pages.size() && version->pages[column.slot]) {
-      return version->pages[column.slot];
-    }
-  }
+  if (const Page* old_page = find_old_page(column)) return *old_page;
   Page page = block_->slots[column.slot].page;
   if (!page) {
     ASSIGN_OR_RETURN(page, load_page(lock));
@@ -101,6 +108,7 @@ Result<Page> BlockReader::read_page(const ColumnInfo& column, PageLoader load_pa
 Result<Value> BlockReader::read_cell(const ColumnInfo& column, size_t row,
                                      absl::FunctionRef<Result<Value>(StoreLock&)> load_cell) {
   StoreLock lock(state_.mutex);
+  if (const Page* old_page = find_old_page(column)) return copy_value(old_page->get_value(row));
   Value value;
   if (Slot& slot = block_->slots[column.slot]; slot.page) {
     slot.usage.record_use();
@@ -181,12 +189,12 @@ void BlockReader::reset_reverts() {
 }
 
 void BlockReader::select_columns() {
-  if (expected_column_count_ == 0 || expected_column_count_ > kMaxSelectedColumnCount) return;
-  absl::InlinedVector<const ColumnInfo*, kMaxSelectedColumnCount + 1> columns;
+  if (expected_column_count_ == 0) return;
+  absl::InlinedVector<const ColumnInfo*, kMaxSelectedColumnCount> columns;
   for (const ColumnInfo* column : read_columns_) {
     if (needs_reverts(block_->slots[column->slot])) columns.push_back(column);
   }
-  reverts_.select_columns(columns);
+  if (columns.size() <= kMaxSelectedColumnCount) reverts_.select_columns(columns);
 }
 
 Result<void> BlockReader::update_reverts(StoreLock& lock) {

@@ -26,6 +26,8 @@ class BlockReader {
   /// Returns the latest page of the current block, whose slot lacks it. See ReadAhead::load_page.
   using PageLoader = absl::FunctionRef<Result<Page>(StoreLock&)>;
 
+  /// Makes the next blocks decode only the undo of `columns`, as long as no other column is read.
+  void expect_columns(std::span<const ColumnInfo* const> columns);
   /// Moves to `block`, loads and pins its slots, and returns its row count at the timestamp. May
   /// release `lock` meanwhile. The block's rowset must be pinned during the call, and outlive the
   /// reader.
@@ -75,6 +77,8 @@ class BlockReader {
   Result<void> add_records(std::string_view records, Timestamp after);
   /// Adds the latest value of each cell that `chunks` write at or before the timestamp.
   Result<void> add_deferred_records(std::span<const UndoChunk> chunks);
+  /// Returns the cached page at the timestamp, or null.
+  const Page* find_old_page(const ColumnInfo& column) const;
   /// Returns true if rebuilding the block's version has cost enough to cache the result.
   bool is_worth_caching() const;
 
@@ -86,6 +90,8 @@ class BlockReader {
   size_t row_count_ = 0;
   /// The columns that read_page was called for. A scan reads the same ones from most blocks.
   absl::InlinedVector<const ColumnInfo*, 8> read_columns_;
+  /// The same by slot.
+  absl::InlinedVector<bool, 64> is_read_slot_;
   /// How many of them were known when the block was opened.
   size_t expected_column_count_ = 0;
   /// The values at the timestamp of the cells whose pages may have others.
