@@ -9,6 +9,7 @@
 #include <variant>
 
 #include "common/data/outcome_set.h"
+#include "storage/load_file.h"
 #include "storage/testing/test_aggregation.h"
 #include "storage/testing/test_changes.h"
 #include "storage/testing/test_clustering.h"
@@ -26,9 +27,14 @@ struct LoggedWrite {
   std::vector<RowOutcome> outcomes;
 };
 
+struct LoggedLoad {
+  std::string path;
+  bool is_rejected = false;
+};
+
 struct LoggedEntry {
   Timestamp timestamp;
-  std::variant<LoggedWrite, Schema, HistoryPolicy> command;
+  std::variant<LoggedWrite, LoggedLoad, Schema, HistoryPolicy> command;
 };
 
 struct OpenSnapshot {
@@ -87,8 +93,10 @@ class ModelRun {
   double count_run_section_reads() {
     return earlier_section_read_count_ + machine_.get_counter_value("run_section_reads");
   }
+  uint64_t get_loaded_row_count() const { return loaded_row_count_; }
 
   bool checks_clustered_copies = false;
+  bool has_loads = false;
 
   void run_steps(size_t step_count, bool has_faults, bool has_aggregations) {
     for (size_t step = 0; step < step_count && !::testing::Test::HasFailure(); ++step) {
@@ -96,7 +104,9 @@ class ModelRun {
       if (checks_clustered_copies && random_.draw_bool(0.6)) check_clustered_copies();
       evict_at_random();
       const uint64_t choice = random_.draw_below(has_faults ? 110 : 100);
-      if (choice < 56) {
+      if (choice < 6 && has_loads) {
+        load_rows();
+      } else if (choice < 56) {
         write_rows();
       } else if (choice < 59) {
         finish_flush_during_writes();
@@ -195,7 +205,15 @@ class ModelRun {
       store_->set_tombstone_horizon(entry.timestamp);
       return;
     }
-    if (const auto* schema = std::get_if<Schema>(&entry.command)) {
+    if (const auto* load = std::get_if<LoggedLoad>(&entry.command)) {
+      LoadFileOutcome outcome{};
+      do {
+        store_->start_slice();
+        outcome = check_ok(store_->apply_load_file(entry.timestamp, load->path,
+                                                   outcome == LoadFileOutcome::kPartlyApplied));
+      } while (outcome == LoadFileOutcome::kPartlyApplied);
+      ASSERT_EQ(load->is_rejected, outcome == LoadFileOutcome::kRejected);
+    } else if (const auto* schema = std::get_if<Schema>(&entry.command)) {
       store_->alter_schema(*schema);
     } else {
       store_->set_history_policy(std::get<HistoryPolicy>(entry.command));
@@ -220,6 +238,41 @@ class ModelRun {
     } while (random_.draw_bool(0.4));
     if (random_.draw_bool(0.5)) check_dry_run(pieces, write.outcomes);
     append_entry(std::move(write));
+  }
+
+  /// Each load takes unused keys, or deleted ones too, or any.
+  void load_rows() {
+    if (now_ <= last_read_time_ || random_.draw_bool(0.6)) advance_time();
+    const uint64_t key_choice = random_.draw_below(4);
+    bool is_rejected = false;
+    const WriteBatch batch = generator_.draw_load_batch([&](const std::string& key) {
+      const bool is_used =
+          model_.find_row(key, now_) != nullptr || model_.find_tombstone(key, {}, now_) != nullptr;
+      is_rejected |= is_used && key_choice == 3;
+      return key_choice < 2 ? !model_.versions.contains(key) : key_choice == 3 || !is_used;
+    });
+    if (batch.rows.row_count == 0) return write_rows();
+    const std::string path = fmt::format("/loads/{}", log_.size());
+    // The hooks of a running flush or merge would write to the store in the middle of this load.
+    const absl::Cleanup restore_hook =
+        [this, hook = std::exchange(machine_.environment->before_file_operation, [] {})] {
+          machine_.environment->before_file_operation = hook;
+        };
+    const auto writer = LoadFileWriter::create_writer(*machine_.context, generator_.schema, path);
+    writer->add_write(encode_batch(batch));
+    while (!check_ok(writer->run_step())) {
+    }
+    check_ok(machine_.get_file_system().sync_directory("/loads"));
+    if (random_.draw_bool(0.5)) {
+      EXPECT_TRUE(check_ok(store_->check_load_file(path)) || is_rejected ||
+                  generator_.schema.version_column);
+    }
+    if (!is_rejected) {
+      EXPECT_EQ(std::vector(batch.rows.row_count, RowOutcome::kInserted),
+                model_.apply_batch(now_, batch));
+      loaded_row_count_ += batch.rows.row_count;
+    }
+    append_entry(LoggedLoad{path, is_rejected});
   }
 
   void check_possible_outcomes(std::string_view operations, std::span<const RowOutcome> outcomes) {
@@ -298,6 +351,7 @@ class ModelRun {
     const auto change_store = [this] {
       run_with_read_hook(make_eviction_hook(), [this] {
         while (random_.draw_bool(0.5)) random_.draw_bool(0.02) ? alter_schema() : write_rows();
+        if (has_loads && !has_disk_fault_ && random_.draw_bool(0.05)) load_rows();
       });
       evict_at_random();
     };
@@ -521,14 +575,16 @@ class ModelRun {
 
   void lose_power_during_maintenance() {
     machine_.machine.cut_power_after(1 + random_.draw_below(12));
+    has_disk_fault_ = true;
     while (compact_store() && flush_store()) write_rows();
+    has_disk_fault_ = false;
     restart_store();
   }
 
   void fill_disk_during_maintenance() {
-    machine_.machine.set_disk_full(true);
+    machine_.machine.set_disk_full(has_disk_fault_ = true);
     const Result<void> result = random_.draw_bool(0.5) ? flush_store() : compact_store();
-    machine_.machine.set_disk_full(false);
+    machine_.machine.set_disk_full(has_disk_fault_ = false);
     if (!result) {
       EXPECT_EQ(ErrorCode::kDiskFull, result.error().code);
     }
@@ -578,6 +634,9 @@ class ModelRun {
   uint64_t clustered_row_count_ = 0;
   uint64_t located_row_count_ = 0;
   double earlier_section_read_count_ = 0;
+  uint64_t loaded_row_count_ = 0;
+  /// A load would fail.
+  bool has_disk_fault_ = false;
 };
 
 /// Under a sanitizer, 30 seeds take over 10 minutes. So each test is a shard of the seeds.
@@ -648,6 +707,21 @@ TEST_P(StoreModelTest, matches_model_with_a_small_cache_and_tiny_rowsets) {
                               .rows_per_block = 8,
                               .max_rowset_row_count = 8 * (1 + seed % 4)});
   run.run_steps(60, /*has_faults=*/seed % 2 == 0, /*has_aggregations=*/false);
+}
+
+TEST(StoreLoadTest, matches_model_with_load_files) {
+  const auto [first_seed, seed_count] = get_seed_range(5);
+  uint64_t loaded_row_count = 0;
+  for (unsigned seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    ModelRun run(seed, /*has_version_column=*/seed % 3 == 0);
+    run.has_loads = true;
+    if (seed % 4 == 1) run.postpone_folds();
+    run.checks_clustered_copies = seed % 5 == 0;
+    run.run_steps(200, /*has_faults=*/true, /*has_aggregations=*/true);
+    loaded_row_count += run.get_loaded_row_count();
+  }
+  EXPECT_GT(loaded_row_count, 100);
 }
 
 TEST(StoreClusteringTest, gives_the_same_rows_with_clustered_copies) {

@@ -66,6 +66,19 @@ void StoreState::seal_tail() {
   live = std::make_shared<RowsetVersion>(live->get_rowsets(), nullptr);
 }
 
+void StoreState::alter_schema(Schema schema) {
+  auto altered = context.layouts.get_layout(std::move(schema), get_writer_layout());
+  const StoreLock lock(mutex);
+  for (const auto& rowset : get_all_rowsets()) {
+    has_unsaved_index_change |=
+        rowset->indexes.apply_layout(accounts, *altered, /*is_rowset_empty=*/false);
+    for (const auto& block : rowset->blocks) {
+      if (block->has_slots()) block->add_slots(*altered);
+    }
+  }
+  layout = std::move(altered);
+}
+
 RowsetList StoreState::get_all_rowsets() const {
   RowsetList rowsets = live->get_rowsets();
   rowsets.append_range(retired);

@@ -56,6 +56,10 @@ struct StoreState final : CacheMember {
   Timestamp get_write_time_bound() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex) {
     return last_write_time ? last_write_time : flush_time;
   }
+  /// Requires being a writer method.
+  void alter_schema(Schema schema) ABSL_LOCKS_EXCLUDED(mutex);
+  /// Only allocates the file's number.
+  std::shared_ptr<DataFile> create_file(FileKind kind);
   /// Returns the live rowsets and then the retired ones.
   RowsetList get_all_rowsets() const ABSL_EXCLUSIVE_LOCKS_REQUIRED(mutex);
 
@@ -73,7 +77,6 @@ struct StoreState final : CacheMember {
   // These require being the maintenance operation, and that `mutex` is not held.
   /// Only that operation changes `durable`.
   const DurableState& get_durable_state() const ABSL_NO_THREAD_SAFETY_ANALYSIS { return durable; }
-  std::shared_ptr<DataFile> create_file(FileKind kind);
   /// Makes the file of `writer` durable under its name, and adds it to unreferenced_files.
   Result<void> commit_file(DataFileWriter& writer) ABSL_LOCKS_EXCLUDED(mutex);
 
@@ -142,8 +145,7 @@ struct StoreState final : CacheMember {
 
   /// See TabletStore::set_key_filter. Does not change once the store is in use.
   std::function<bool(std::string_view)> contains_key;
-  /// Only the maintenance operation uses this.
-  uint64_t last_file_number = 0;
+  std::atomic<uint64_t> last_file_number = 0;
   SharedContext& context;
   const std::string directory;
   /// The row bytes of `durable`.

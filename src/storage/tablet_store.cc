@@ -2,6 +2,7 @@
 
 #include "storage/cache/metadata_prefetch.h"
 #include "storage/history/change_snapshot.h"
+#include "storage/load/load_file_applier.h"
 #include "storage/maintenance/flush.h"
 #include "storage/maintenance/merge.h"
 #include "storage/maintenance/recovery.h"
@@ -117,19 +118,16 @@ class Store final : public TabletStore {
     return storage::create_evaluator(state_, timestamp);
   }
 
-  void alter_schema(Schema schema) override {
-    auto layout =
-        state_->context.layouts.get_layout(std::move(schema), state_->get_writer_layout());
-    const StoreLock lock(state_->mutex);
-    for (const auto& rowset : state_->get_all_rowsets()) {
-      state_->has_unsaved_index_change |=
-          rowset->indexes.apply_layout(state_->accounts, *layout, /*is_rowset_empty=*/false);
-      for (const auto& block : rowset->blocks) {
-        if (block->has_slots()) block->add_slots(*layout);
-      }
-    }
-    state_->layout = std::move(layout);
+  Result<LoadFileOutcome> apply_load_file(Timestamp timestamp, const std::string& path,
+                                          bool is_continued) override {
+    return load_file_applier_.apply_file(timestamp, path, is_continued);
   }
+
+  Result<bool> check_load_file(const std::string& path) override {
+    return load_file_applier_.check_file(path);
+  }
+
+  void alter_schema(Schema schema) override { state_->alter_schema(std::move(schema)); }
 
   void set_history_policy(HistoryPolicy policy) override {
     NYALA_CHECK(policy.window >= Duration::zero());
@@ -276,6 +274,7 @@ class Store final : public TabletStore {
   const std::shared_ptr<StoreState> state_;
   const uint64_t instance_id_ = allocate_unique_id();
   ScrubPosition scrub_position_;
+  LoadFileApplier load_file_applier_{*state_};
   MemoryCharge caller_charge_{state_->accounts.caller_buffers};
 };
 

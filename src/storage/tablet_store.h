@@ -202,6 +202,14 @@ struct StoreCheckpoint {
   std::shared_ptr<const void> file_pin;
 };
 
+enum class LoadFileOutcome : uint8_t {
+  kApplied,
+  /// The slice has ended. The next write must be the same call, with `is_continued`.
+  kPartlyApplied,
+  /// A key has a live row or an unexpired tombstone. Nothing has changed.
+  kRejected,
+};
+
 /// The method of an OperationEvaluator that must get every piece of the sequence next.
 enum class EvaluatorPass : uint8_t { kDeclaration, kEvaluation, kNone };
 
@@ -247,7 +255,7 @@ class OperationEvaluator {
 /// - Writer methods run one at a time, on any thread, in log order.
 /// - At most one maintenance operation (begin_flush until its job is destroyed, or run_compaction)
 ///   is in progress. It may overlap writer methods.
-/// - The other methods are thread-safe, and only get_checkpoint reads a file.
+/// - The other methods are thread-safe, and only get_checkpoint and check_load_file read a file.
 /// Snapshots and jobs may outlive the store. Destroying the store writes nothing. To delete it,
 /// wait for its maintenance operation, destroy it and remove the directory; snapshots that are
 /// still open then return the right rows or an error.
@@ -303,6 +311,12 @@ class TabletStore : public VersionedRows {
   virtual Result<bool> apply_slice(Timestamp timestamp, std::string_view operations,
                                    size_t first_row_index, bool may_block,
                                    std::vector<RowOutcome>& outcomes) = 0;
+  /// Inserts all rows of a file of LoadFileWriter, or none, which depends only on the sequence of
+  /// writer calls. It links the file, unless a deleted row with one of its keys is still stored,
+  /// and then inserts the rows in slices. `is_continued` also applies after a restart from a flush
+  /// between those. Requires the file's schema. Blocks. See apply_operations for the rest.
+  virtual Result<LoadFileOutcome> apply_load_file(Timestamp timestamp, const std::string& path,
+                                                  bool is_continued) = 0;
   /// Starts a dry run of writes at `timestamp`. The evaluator may outlive the store.
   virtual std::unique_ptr<OperationEvaluator> create_evaluator(Timestamp timestamp) = 0;
   /// Adds, drops and renames columns, matched by ID. Snapshots that are opened later use `schema`
@@ -355,6 +369,10 @@ class TabletStore : public VersionedRows {
   /// called.
   virtual Result<std::shared_ptr<const TabletSnapshot>> open_changes(
       const ChangeSelection& selection, Timestamp timestamp) = 0;
+  /// Does most of the lookups of the next apply_load_file of `path`, so that later writes and reads
+  /// do not wait for them. No other file may ever have that path. Returns false if the file would
+  /// be rejected now. Blocks. An error, such as that of another schema, leaves the store usable.
+  virtual Result<bool> check_load_file(const std::string& path) = 0;
   /// A hint that a scan follows. It reaches a page through a chain of dependent loads, of which
   /// this prefetches number `depth`, up to kColumnDepth. Only that one uses `columns`. Call it for
   /// all stores at depth 0, then at depth 1 and so on, so that their cache misses overlap.

@@ -55,7 +55,9 @@ StorageMetrics::StorageMetrics(MetricRegistry& registry)
                                    "Bytes of undo written by flushes")),
       merges(get_counter(registry, "nyala_storage_merges_total", "Completed merge compactions")),
       merge_bytes(get_counter(registry, "nyala_storage_merge_bytes_total",
-                              "Bytes written by merge compactions")) {}
+                              "Bytes written by merge compactions")),
+      attached_bytes(get_counter(registry, "nyala_storage_attached_bytes_total",
+                                 "Bytes of load files that were attached as rowsets")) {}
 
 SharedContext::SharedContext(Environment& environment, const StorageOptions& options)
     : environment(environment),

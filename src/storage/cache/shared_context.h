@@ -35,6 +35,7 @@ struct StorageMetrics {
   prometheus::Counter& flush_undo_bytes;
   prometheus::Counter& merges;
   prometheus::Counter& merge_bytes;
+  prometheus::Counter& attached_bytes;
 };
 
 /// Thread-safe. Lock order: shortage_mutex, the member list, then the mutex of a store.

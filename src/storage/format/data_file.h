@@ -67,6 +67,9 @@ enum class FileKind : uint8_t {
   kMerge,      ///< Holds only extents.
 };
 
+/// Of a store's first flush, which writes no other file.
+inline constexpr uint64_t kFirstFileNumber = 1;
+
 /// Returns a name that sorts by `number`.
 std::string get_file_name(uint64_t number, FileKind kind);
 
@@ -74,11 +77,15 @@ std::string get_file_name(uint64_t number, FileKind kind);
 /// from size_bytes, which is set before the file is shared.
 class DataFile {
  public:
+  struct ExplicitPath {
+    std::string path;
+  };
+
+  DataFile(OpenFileCache& cache, ExplicitPath path, uint64_t number, FileKind kind)
+      : number(number), kind(kind), path(std::move(path.path)), cache_(cache) {}
   DataFile(OpenFileCache& cache, const std::string& directory, uint64_t number, FileKind kind)
-      : number(number),
-        kind(kind),
-        path(directory + "/" + get_file_name(number, kind)),
-        cache_(cache) {}
+      : DataFile(cache, ExplicitPath{directory + "/" + get_file_name(number, kind)}, number, kind) {
+  }
   DataFile(const DataFile&) = delete;
   ~DataFile() { cache_.close_file(*this); }
 

@@ -277,8 +277,13 @@ Result<void> write_merge_footer(DataFileWriter& writer) {
 
 Result<Manifest> read_manifest(OpenFileCache& open_files, const std::string& directory,
                                uint64_t file_number) {
-  const auto file =
-      std::make_shared<DataFile>(open_files, directory, file_number, FileKind::kFlush);
+  return read_manifest(
+      open_files, directory,
+      std::make_shared<DataFile>(open_files, directory, file_number, FileKind::kFlush));
+}
+
+Result<Manifest> read_manifest(OpenFileCache& open_files, const std::string& directory,
+                               const std::shared_ptr<DataFile>& file) {
   ASSIGN_OR_RETURN(file->size_bytes, file->read_size());
   ASSIGN_OR_RETURN(const Extent extent, read_footer(file));
   ASSIGN_OR_RETURN(const std::string encoded, extent.read_contents());

@@ -50,6 +50,9 @@ Result<void> write_merge_footer(DataFileWriter& writer);
 /// Reads the manifest of the flush file `file_number`. Errors: kCorruption, kUnsupported, kIoError.
 Result<Manifest> read_manifest(OpenFileCache& open_files, const std::string& directory,
                                uint64_t file_number);
+/// The same for `file`, whose size it sets.
+Result<Manifest> read_manifest(OpenFileCache& open_files, const std::string& directory,
+                               const std::shared_ptr<DataFile>& file);
 
 /// Encodes the manifest that the file `file_number` holds.
 std::string encode_manifest(const Manifest& manifest, uint64_t file_number);

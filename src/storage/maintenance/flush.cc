@@ -131,7 +131,8 @@ Result<void> Flush::write_files() {
   std::optional<DataFileWriter> survivor_writer;
   if (usage.sum_data_bytes(emptied_files) >= kMinSurvivorBytes ||
       usage.get_disk_bytes() >= kMinStoreBytesForSurvivors ||
-      context.environment.should_inject_fault("storage.survivor_file")) {
+      (usage.get_file_count() != 0 &&
+       context.environment.should_inject_fault("storage.survivor_file"))) {
     survivor_writer.emplace(file_system, state_->create_file(FileKind::kMerge));
   }
   context.charge_working_memory(working_memory_,

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <array>
+#include <functional>
 #include <limits>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -170,6 +172,32 @@ class WorkloadGenerator {
       }
     }
     check_ok(validate_write_batch(schema, batch));
+    return batch;
+  }
+
+  /// Returns an insert or upsert of every column, with distinct keys. It may have no row.
+  WriteBatch draw_load_batch(const std::function<bool(const std::string&)>& is_loadable_key) {
+    WriteBatch batch{
+        .spec = {.kind = random_.draw_bool(0.5) ? OperationKind::kInsert : OperationKind::kUpsert}};
+    for (const Type type : schema.get_key_types()) batch.rows.columns.emplace_back(type);
+    for (const ColumnSchema& column : schema.columns) {
+      if (schema.is_key_column(column.id)) continue;
+      batch.spec.assignments.push_back({column.id});
+      batch.rows.columns.emplace_back(column.type);
+    }
+    std::set<std::string> keys;
+    for (size_t count = 1 + random_.draw_below(random_.draw_bool(0.3) ? 200 : 10); count > 0;
+         --count) {
+      const std::vector<Value> key = get_key_values(draw_key_number(OperationKind::kInsert));
+      std::string encoded;
+      for (const Value& value : key) append_key_column(encoded, view_value(value));
+      if (!keys.insert(encoded).second || !is_loadable_key(encoded)) continue;
+      auto output = batch.rows.columns.begin();
+      for (const Value& value : key) output++->append_value(view_value(draw_equal_value(value)));
+      for (const Assignment& assignment : batch.spec.assignments)
+        output++->append_value(view_value(draw_cell(*schema.find_column(assignment.column))));
+      ++batch.rows.row_count;
+    }
     return batch;
   }
 
