@@ -39,6 +39,10 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   LeaderHint choose_former_peer();
   ReplicaStatus get_status() const override;
   bool has_free_disk_space(uint64_t size_bytes) const override;
+  bool has_stable_directory() const override {
+    return is_running() && !is_copying_ && operations_.is_empty() &&
+           phase_.find_runtime()->checkpoint_token.use_count() == 1;
+  }
   Result<LogPosition> propose_entry(SharedBytes payload, CompletionCallback on_done,
                                     ProposalClass proposal_class) override;
   void report_applied(LogIndex index) override;

@@ -100,6 +100,9 @@ class Replica {
   virtual ReplicaStatus get_status() const = 0;
   /// False if so many voters have reported less free disk space that the others are no majority.
   virtual bool has_free_disk_space(uint64_t size_bytes) const = 0;
+  /// False while a copy or a move that may replace its directory is in progress. Any later one
+  /// starts from a checkpoint that is created after this call.
+  virtual bool has_stable_directory() const = 0;
 
   /// Stamps `payload` and appends it as a kCommand entry. The entry that apply_entries later
   /// delivers is this one if and only if term and index equal the returned position.

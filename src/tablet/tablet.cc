@@ -1,5 +1,7 @@
 #include "tablet/tablet.h"
 
+#include <ranges>
+
 #include "tablet/closed_rejection.h"
 
 #include "common/check.h"
@@ -136,6 +138,11 @@ void Tablet::expedite_applies(LogIndex index) {
   if (bulk_task == nullptr) return;
   environment_.get_executor().submit_task(
       TaskPriority::kWrite, std::bind_front(&BulkTask::run_once, std::move(bulk_task)));
+}
+
+void Tablet::run_directory_work(std::move_only_function<Result<void>()> work,
+                                CompletionCallback on_done) {
+  submit_work(TaskPriority::kLongScan, std::move(work), std::move(on_done));
 }
 
 void Tablet::start_replica(Replica& replica) {
@@ -564,8 +571,14 @@ void Tablet::create_checkpoint(std::move_only_function<void(Result<Checkpoint>)>
   submit_work(
       TaskPriority::kMaintenance,
       [this, descriptor = initial_descriptor_]() -> Result<Checkpoint> {
-        if (descriptor != nullptr) return Checkpoint{.metadata = encode_descriptor(*descriptor)};
-        return open_checkpoint(environment_.get_file_system(), *store_, directory_);
+        // These come first, because only a flush after the checkpoint's could remove a needed one.
+        ASSIGN_OR_RETURN(auto load_files, get_load_files()->open_files());
+        Result<Checkpoint> checkpoint =
+            descriptor != nullptr
+                ? Checkpoint{.metadata = encode_descriptor(*descriptor)}
+                : open_checkpoint(environment_.get_file_system(), *store_, directory_);
+        if (checkpoint) checkpoint->files.append_range(load_files | std::views::as_rvalue);
+        return checkpoint;
       },
       std::move(on_done));
 }

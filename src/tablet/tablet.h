@@ -138,6 +138,10 @@ class Tablet final : public StateMachine {
   /// for its next slice does not.
   void fetch_later_entries();
 
+  /// Runs `work`, which may use the directory, as a bulk apply. `on_done` runs later, even if the
+  /// tablet has stopped.
+  void run_directory_work(std::move_only_function<Result<void>()> work, CompletionCallback on_done);
+
   /// Stops serving, and has the replica rebuilt from another.
   void report_failure(const Error& reason);
 
@@ -148,6 +152,7 @@ class Tablet final : public StateMachine {
   const std::shared_ptr<ProducerFiles>& get_producer_files() const {
     return state_.get_producer_files();
   }
+  const std::shared_ptr<LoadFiles>& get_load_files() const { return state_.get_load_files(); }
   /// These two describe the last index that was passed to Replica::report_applied.
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
   const StateSummary& get_summary() const { return summary_; }

@@ -50,6 +50,25 @@ void write_fields(ByteWriter& writer, const EvictMarksCommand& command) {
   writer.write_varint(command.max_bytes);
 }
 
+void write_fields(ByteWriter& writer, const AttachCommand& command) {
+  writer.write_fixed(command.file_id.expiry);
+  writer.write_fixed(command.file_id.nonce);
+  writer.write_varint(command.schema_version);
+  writer.write_varint(command.writes.size());
+  for (const AttachedWrite& write : command.writes) {
+    write_identity(writer, write.identity);
+    writer.write_varint(write.row_count);
+  }
+}
+
+AttachCommand read_attach_command(ByteReader& reader) {
+  AttachCommand command{{reader.read_fixed<Timestamp>(), reader.read_fixed<uint64_t>()},
+                        static_cast<uint32_t>(reader.read_varint())};
+  for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count)
+    command.writes.push_back({read_identity(reader), static_cast<uint32_t>(reader.read_varint())});
+  return command;
+}
+
 TransactionCommand read_transaction_command(ByteReader& reader) {
   const SharedBytes input(nullptr, reader.get_remaining());
   FieldDecoder decoder(input);
@@ -92,6 +111,8 @@ Result<TabletCommand> read_command(ByteReader& reader) {
     }
     case 7:
       return EvictMarksCommand{reader.read_varint()};
+    case 8:
+      return read_attach_command(reader);
     default:
       return make_error(ErrorCode::kUnsupported, "decode_command: unknown kind={}", kind);
   }

@@ -4,9 +4,11 @@
 #include <string>
 #include <string_view>
 #include <variant>
+#include <vector>
 
 #include "protocol/transaction_protocol.h"
 #include "raft/configuration.h"
+#include "tablet/load/load_files.h"
 #include "tablet/tablet_descriptor.h"
 
 namespace nyala {
@@ -63,10 +65,24 @@ struct EvictMarksCommand {
   uint64_t max_bytes = 0;
 };
 
+struct AttachedWrite {
+  WriteIdentity identity;
+  uint32_t row_count = 0;
+};
+
+/// Applies all of `writes`, whose rows are in a file that every member has, or none of them. It
+/// applies them if each would apply and would insert each of its rows. See docs/internals/loads.md.
+struct AttachCommand {
+  LoadFileId file_id;
+  uint32_t schema_version = 0;
+  /// Those of one client are in order and without a gap. None is a producer's.
+  std::vector<AttachedWrite> writes;
+};
+
 /// The first byte of a payload is the index of the alternative: append only.
 using TabletCommand =
     std::variant<WriteCommand, AlterCommand, LeaseCommand, AdvanceTimeCommand, TransactionCommand,
-                 CloseCommand, SplitCommand, EvictMarksCommand>;
+                 CloseCommand, SplitCommand, EvictMarksCommand, AttachCommand>;
 
 /// At most this many bytes precede the operations of an encoded WriteCommand.
 inline constexpr size_t kMaxWriteHeaderBytes = 72;

@@ -91,7 +91,10 @@ void write_prefix(ByteWriter& writer, const StatePrefix& prefix,
 
 bool has_row_dependent_result(const TabletCommand& command) {
   const auto* transaction = std::get_if<TransactionCommand>(&command);
-  if (transaction == nullptr) return std::holds_alternative<WriteCommand>(command);
+  if (transaction == nullptr) {
+    return std::holds_alternative<WriteCommand>(command) ||
+           std::holds_alternative<AttachCommand>(command);
+  }
   const TransactionStep step = transaction->header.step;
   return has_operations(step) || step == TransactionStep::kCommit;
 }
@@ -120,6 +123,7 @@ Result<void> StateFlush::run_flush() {
   if (may_have_obsolete_files)
     std::ignore = staging.remove_other_files(staging_files, applied_index);
   if (producer_files->has_had_files()) std::ignore = producer_files->remove_other_files();
+  std::ignore = load_files->remove_obsolete_files(obsolete_load_files, log_time);
   if (!merge_producer_files) return {};
   Result<void> merged = merge_producer_files(*producer_files);
   return merged || is_resource_error(merged.error()) ? Result<void>() : merged;
@@ -131,6 +135,7 @@ TabletState::TabletState(std::shared_ptr<TabletStore> store, TabletDescriptor de
     : store_(std::move(store)),
       producer_files_(
           std::make_shared<ProducerFiles>(file_system, directory, std::move(producer_files))),
+      load_files_(std::make_shared<LoadFiles>(file_system, directory)),
       staging_(file_system, directory) {
   if (const Subbucket subbucket = descriptor.partition.subbucket; !subbucket.is_whole_bucket()) {
     store_->set_key_filter([subbucket, partition_schema = descriptor.partition_schema,
@@ -211,7 +216,9 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
     // The first flush creates it otherwise, but staged chunks may need it earlier.
     std::ignore = file_system.create_directories(directory);
     ASSIGN_OR_RETURN(TabletDescriptor descriptor, decode_descriptor(*initial_descriptor));
-    return make_empty_state(context, file_system, directory, std::move(descriptor));
+    TabletState state = make_empty_state(context, file_system, directory, std::move(descriptor));
+    RETURN_IF_ERROR(state.load_files_->recover_files());
+    return state;
   }
   ASSIGN_OR_RETURN(std::unique_ptr<TabletStore> store, std::move(opened));
   ASSIGN_OR_RETURN(const StoreCheckpoint checkpoint, store->get_checkpoint());
@@ -257,6 +264,7 @@ Result<TabletState> TabletState::open_state(StorageContext& context, FileSystem&
   // This lookup opens every file.
   RETURN_IF_ERROR(state.producer_files_->find_record({}));
   RETURN_IF_ERROR(state.producer_files_->remove_other_files());
+  RETURN_IF_ERROR(state.load_files_->recover_files());
   state.update_history_policy();
   return state;
 }
@@ -347,7 +355,10 @@ StateFlush TabletState::begin_flush(bool must_spill) {
           has_staged_files_,
           producer_files_,
           std::move(spilled),
-          spills ? retry_records_.make_merge_task() : nullptr};
+          spills ? retry_records_.make_merge_task() : nullptr,
+          load_files_,
+          std::exchange(obsolete_load_files_, {}),
+          log_time_};
 }
 
 Result<bool> TabletState::apply_entry(const LogEntry& entry, ApplyMode mode,
@@ -394,6 +405,7 @@ Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& 
                                         ApplyMode mode, CommandResult& result) {
   if (WriteBacklog* backlog = transactions_.find_backlog();
       backlog != nullptr && (std::holds_alternative<AlterCommand>(command) ||
+                             std::holds_alternative<AttachCommand>(command) ||
                              std::holds_alternative<CloseCommand>(command) ||
                              std::holds_alternative<EvictMarksCommand>(command) ||
                              std::holds_alternative<SplitCommand>(command))) {
@@ -430,6 +442,10 @@ Result<bool> TabletState::apply_command(TabletCommand& command, const LogEntry& 
     split_ = std::make_shared<const SplitCommand>(std::move(*split));
   } else if (const auto* eviction = std::get_if<EvictMarksCommand>(&command)) {
     transactions_.evict_marks(eviction->max_bytes);
+  } else if (const auto* attach = std::get_if<AttachCommand>(&command)) {
+    // The flush that this makes due removes the file.
+    applied_bytes_ += entry.payload.get_size();
+    return apply_attach(*attach, entry.timestamp, mode, result);
   }
   return true;
 }

@@ -94,6 +94,10 @@ struct StateFlush {
   Result<void> spill_result;
   /// Null unless the flush has added a file of producers' records.
   std::move_only_function<Result<void>(ProducerFiles&)> merge_producer_files;
+  std::shared_ptr<LoadFiles> load_files;
+  /// The arguments of LoadFiles::remove_obsolete_files.
+  std::vector<LoadFileId> obsolete_load_files;
+  Timestamp log_time;
 };
 
 /// The rows, the descriptor, the retry records, the leases and the transactions. They are flushed
@@ -123,7 +127,7 @@ class TabletState {
   /// Applies the next entry and sets `result`. With kMustNotBlock it returns false if a file has to
   /// be read; the entry must then be applied again. After an error the replica must be rebuilt.
   /// If a slice ends, the rest of a write becomes executable work. Requires !has_executable_work().
-  /// It also returns false if the slice ends within the dry run of a prepare.
+  /// It also returns false if the slice ends within the dry run of a prepare, or in a load file.
   Result<bool> apply_entry(const LogEntry& entry, ApplyMode mode, CommandResult& result);
   /// True if an entry has released held work, which must execute before the next entry applies.
   bool has_executable_work() const { return transactions_.get_queue().has_executable_work(); }
@@ -160,7 +164,8 @@ class TabletState {
 
   const TransactionTable& get_transactions() const { return transactions_; }
   const std::shared_ptr<TabletStore>& get_store() const { return store_; }
-  /// The pointer never changes, so any thread may call this.
+  /// These pointers never change, so any thread may call these two.
+  const std::shared_ptr<LoadFiles>& get_load_files() const { return load_files_; }
   const std::shared_ptr<ProducerFiles>& get_producer_files() const { return producer_files_; }
   const std::shared_ptr<const TabletDescriptor>& get_descriptor() const { return descriptor_; }
   StateSummary get_summary() const;
@@ -183,6 +188,10 @@ class TabletState {
                              CommandResult& result);
   Result<bool> apply_step(const TransactionCommand& command, const LogEntry& entry, ApplyMode mode,
                           CommandResult& result);
+  /// These two are in load/attach_command.cc.
+  Result<bool> apply_attach(const AttachCommand& command, Timestamp timestamp, ApplyMode mode,
+                            CommandResult& result);
+  Result<void> check_attach(const AttachCommand& command, Timestamp timestamp) const;
   /// Requires !has_executable_work().
   void finish_entry();
   /// Cancels the pending split, or has it take effect, if either is due.
@@ -230,6 +239,9 @@ class TabletState {
   std::shared_ptr<const TabletDescriptor> descriptor_;
   RetryRecords retry_records_;
   std::shared_ptr<ProducerFiles> producer_files_;
+  std::shared_ptr<LoadFiles> load_files_;
+  /// Those that the entries since the last flush began have named.
+  std::vector<LoadFileId> obsolete_load_files_;
   SnapshotLeases leases_;
   StagingDirectory staging_;
   TransactionTable transactions_;
