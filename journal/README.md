@@ -10,7 +10,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Percentiles, rankings, unions, JSON and large joins](design/analyst-pushdown.md)
 - [Blind updates without marks](design/announced-keys.md)
 - [Atomic commits](design/atomic-commits.md)
-- [Loads and large statements as attached files](design/attached-files.md)
+- [Loads as attached files](design/attached-files.md)
 - [Backpressure for backlogs and followers](design/backpressure.md)
 - [Balancing by bytes, free space and write rate](design/balancing-by-size.md)
 - [No round trip per row](design/batched-lookups.md)

@@ -1,103 +1,50 @@
-# Loads and large statements as attached files
-
-This is a design. Nothing of it is built.
+# Loads as attached files
 
 ## Problem
 
-After [the bulk writer](bulk-writer.md), a loaded row of the benchmark still costs each replica 148 bytes of WAL and about 70 bytes of files, and the three replicas 13 to 17 µs of CPU time.
-Three billion rows on 240 cores therefore need at least 3 minutes. Storage alone builds a row in 1.6 µs and 62 bytes. Most of the rest repeats that work on each replica, and compresses and logs rows that a flush writes again.
-
-A transaction of 10 million rows blocks every latest scan of its table for 2 to 3 s, because its rows reach the store only after the commit timestamp is fixed. Its staged chunks also limit a rewrite to 200 million rows.
+After [the bulk writer](bulk-writer.md), a loaded row of the benchmark still cost each replica 148 bytes of WAL and about 70 bytes of files, and the three replicas 13 to 17 µs of CPU time.
+Three billion rows took 703 s on 60 machines of 4 cores, where the links allow 52 s. The target of 120 s leaves 9.6 µs per row, for the loaders and the kernel too.
+Storage alone builds a row in 1.6 µs. Most of the rest repeated that work on each replica, and compressed and logged rows that a flush wrote again.
 
 ## Choice
 
-One replica of each tablet builds ordinary rowsets from rows that are not logged. The others download them. A log entry refers to them as a staged chunk does, and the existing commit makes them visible by adding them to the manifest.
+The leader builds one file from rows that are not logged, copies it to every member, and logs its name. [loads.md](../../docs/internals/loads.md) has the protocol.
 
 | Option | Why not |
 |---|---|
 | The client builds the files | A full rowset for each of 3,000 tablets is 130 GB of memory. It would need its own shuffle, and the storage code |
-| Every replica builds its own from unlogged rows | Three times the CPU time, and five times the network bytes of files |
+| Every replica builds its own from unlogged rows | Three times the CPU time, and more network bytes |
 | The files travel as log entries | Doubles the bytes written, and delays the other groups of the WAL |
-| A separate attach entry outside transactions | A second way to become visible. `COPY`, rewrites and `--atomic` need the commit anyway |
 
-The estimate is 4 µs per row with the client, and 1.1 bytes written per byte stored: 9.3 GB per server, or 40 s at 235 MB/s, beside 50 s of CPU time.
+## What changed from the first design
 
-## Building
+The first design, which was never built, made a load a transaction with a new kind of staged chunk. Each row below removed a mechanism from it. None of the alternatives was measured.
 
-A *load* has a random ID, a schema version and one operation kind: insert, upsert of whole rows, or replacement (below). Any other operation takes the row path, and so does a tablet that gets less than 4 MiB.
-
-1. `BulkSender` sends its entries with a new method, `kLoadRows`: the load's ID, a *build epoch*, the writer's ID and a sequence number per tablet. The server validates them as it does a write, and applies them to a private `TabletStore` in the tablet's directory `load-ID`. That store has no history, and uses the write buffers and flushes of the server. It keeps the highest sequence number per writer, so that a retry applies once.
-2. Several processes can share one load. Sixty separate ones would give each tablet sixty small rowsets with a dirty last block each, and a merge would write them again.
-3. The *builder* is the server that led the tablet at its first row, and stays so when the leadership moves. The private store is not durable: after a restart or the loss of that replica, `kLoadRows` answers with a higher epoch.
-4. The writers then send that tablet's rows again. The client cannot keep them, so `BulkWriter` takes a source that can be read again from a position. Import, restore, the benchmark, rewrites and ingest's first copy have files or a leased snapshot, and the gateway has its buffer file. A load that need not be atomic commits after every 256 MiB per tablet, which bounds the repetition.
-5. A key that repeats within a load is decided by the private store, as any write is. A duplicate of an insert rejects the load.
-6. `kSealLoad` runs the due merges, flushes, and returns a `StoreCheckpoint`: the manifest, and each file's name, size and hash. Indexes get their base runs from that flush.
-
-Until the seal, the builder streams each completed file to the other replicas with the copy transport and its throttle, so that only the last ones remain.
-
-## Staging
-
-The leader logs `kStageFiles` with the checkpoint, the key interval and the row count. It is a step of the transaction, and adds a `TransactionBody::Chunk` of a new kind.
-
-**The files are the entry's payload.** A replica appends the entry to its WAL, and so acknowledges it, only after it has verified and synced the files. It keeps them, as hard links, until it has discarded the entry.
-Raft's own argument then shows that a majority has them (P1), through elections and changes of membership, and no second quorum exists.
-
-| Case | Handling |
-|---|---|
-| The leader proposes | Only once it and a majority report the files, so that the entry delays no later write |
-| A follower lacks them | It stops appending at that entry, and downloads them from any member that has it. If none has, it is behind the log, and is copied |
-| A copy | `list_staging_files` includes them. An entry after the checkpoint is the previous case |
-| An abort, or `kStagingTimeout` | They are removed as staged chunks are. A `load-ID` without an entry is removed after the same time, and at a start |
-| A split | Waits for staged chunks already. A split during the build raises the epoch, and `expand_tables` runs first |
-| A full disk | The rule of `kStage`, with the size of the files |
-| A schema change | A rowset of an earlier schema is readable. `min_logged_version` rejects the prepare as it does today |
-
-## Voting
-
-The coordinator reserves the key interval, and each replica starts its early dry run. That looks up the attached keys in the store, but only where the key bounds of an attached block overlap those of a rowset. An empty table or ascending keys need no lookup.
-
-| The store has the key | Insert | Upsert or replacement |
+| First design | Built | Why, and the cost |
 |---|---|---|
-| No | Attached | Attached |
-| As a live row | The vote is no | That row is *superseded* |
-| As a deleted row or a tombstone | Superseded, unless its version wins. Then the attached row is *hidden* | The same |
+| The client cannot keep the rows, so its source must be readable again | The client keeps them, compressed | Only one build per tablet is unconfirmed, and 60 loaders share it: 2 GiB each covers whole rowsets of 3,000 tablets. `BulkWriter`'s interface is unchanged. One loader with thousands of tablets gets builds that are too small, and writes rows |
+| A load has an ID, a build epoch and sequence numbers of its own | A file is a group of ordinary writes, and leaves their retry records | Any failure is handled by sending the same writes the ordinary way, so splits, truncations, fencing and exactly-once needed no new code. Loaders share a build without knowing of each other |
+| A transaction stages and commits the file | One log entry | The loads that use it are not atomic. Atomic ones still need the steps below |
+| The file is the entry's payload: a follower appends the entry only once it has the file | Every member has it before the entry exists | Raft and the WAL are unchanged. A tablet with a member that is down or lags takes rows instead |
+| The builder keeps its role when the leadership moves | The client sends its writes to the new leader | A change of leader costs the network bytes of half a build again |
+| A private store takes the rows as they arrive, with flushes and merges | The leader holds the compressed writes, sorts them and flushes once | Sixty loaders deliver ascending keys out of order, and a merge would have written them again on every replica |
+| Stored rows are superseded, and attached ones hidden, by bitmaps that change scans, merges and views must know | A live key rejects the file. With a deleted row, that replica inserts the file's rows | No reader changed. A load over existing keys is as slow as before, and wastes one build per tablet at doubling intervals |
+| A rowset has a timestamp that replaces a constant when a page is loaded | The attach rewrites the page lists, as a merge creates them | No new file format. The next flush writes 3 KB per block |
 
-The vote depends only on live rows and unexpired tombstones, so all replicas agree. Which deleted rows are still stored differs between them, and affects only the positions.
-The result is a bitmap per block. A replica does not merge the rowsets in it until the decision, and computes it again after a restart. A table with a version column computes it at the prepare, because tombstones expire.
+One round of copying is not enough. A member can receive the file, and then be replaced by a copy of a member that has not received it yet. So a second round confirms it.
 
-## Committing
+A file that no entry names must be removed some time. Terms would not bound that on a stable leader, so the name has an expiry, which the entry's timestamp must not exceed.
 
-`TabletStore::attach_rowsets(timestamp, checkpoint, superseded, hidden)` takes time per block, not per row: about 2,700 blocks for 10 million rows.
+## Next: atomic loads and large updates
 
-- Each attached rowset gets the commit timestamp in its summary. An earlier snapshot omits it, as it omits the output of a later merge (P3).
-- The builder writes the hidden last-write and insertion columns as constant pages, and a page load replaces that constant by the rowset's timestamp. The next rewrite of the page stores it.
-- A superseded row gets its deletion flag, with one undo record per block that holds the bitmap. It also leaves the key index, since a key must be in one live rowset only.
-- The next flush links the files into the manifest. Until then a restart replays the entry, whose files are kept.
+`COPY`, `INSERT ... SELECT`, rewrites, `import --atomic` and ingest's first copy still stage rows, and a commit of 10 million rows blocks the latest scans of its table for 2 to 3 s. None of this section is built.
 
-| Reader | What it needs |
-|---|---|
-| Change scans | An attached row has a later last write, so it is found. A superseded row must not appear as a deletion: test it by a lookup of its key, as for retired rowsets |
-| Scan cache, views and clustered copies | A new rowset, and blocks with a changed deletion flag. A view that is fed by undo records must read the attached rowsets as changes |
-| Indexes | An index that was created during the build is absent, and the rowset is scanned until a flush builds it |
-| Backups and leases | Nothing: they read snapshots |
-| Checksums | Nothing: they cover rows, not files |
+1. **Build from the staging file.** A replica has a transaction's chunks before the prepare, and its early dry run reads them all. If every operation inserts a new key, that run can also feed a `LoadFileWriter`, one rowset at a time.
+   The commit then calls `apply_load_file` for each file instead of executing the chunks, since calls with one timestamp act as one. This is local to a replica, so it needs no protocol and no cluster version: a replica that has restarted, or whose file is rejected, executes the rows.
+   It removes the blocked scans for inserts, but not the logging. The files of one transaction must have disjoint keys, which `check_load_file` does not test among files.
+2. **Stage files instead of rows.** The coordinator sends its chunks with `kLoadRowsMethod` and its transaction's ID, so that they get builds of their own, and the leader logs a `kStage` step that names the file. The coordinator keeps a chunk until then, and stages it as rows after a failure.
+   The file's expiry becomes that of its staged chunks, and `list_staging_files` includes it. A dry run or an execution that needs rows takes them from `LoadFileReader::read_inserts`, so only plain inserts qualify. This step can lift `kMaxTransactionRowCount`.
+3. **Large updates** need the superseded rows of the first design: the builder appends each updated row whole, and the commit sets the old row's deletion flag with one undo record per block, and removes it from the key index.
+   A change scan must then look a deleted row's key up, as it does for retired rowsets. Updating one column of 40 would write 62 bytes per row instead of about 15.
 
-## Large updates
-
-An `UPDATE` of many rows is a *replacement*. The builder reads each row at the statement's snapshot, applies the operation, and appends the whole row with its original insertion timestamp.
-The dry run rejects the load if a superseded row has a last write after that snapshot. The coordinator then builds only the changed keys again, under its reservation, as a second small chunk on the row path.
-A large `DELETE` attaches a rowset of keys that are all hidden. Updating one column of 40 then writes 62 bytes per row instead of about 15, so an update below a million rows keeps the row path.
-
-## What it deletes
-
-`WriteBacklog` and `BacklogKeys`, the execution of staged chunks in slices, `LongWorkScheduler`'s shared rate, and `kMaxTransactionRowCount`. Staged row chunks remain for mixed transactions of up to about a million rows, whose execution takes 0.3 s.
-The backlog's saved state must keep opening, so its decoder stays and executes the backlog at once.
-
-## Order of work
-
-1. `attach_rowsets` for disjoint keys, in the random histories of `storage_test`. Then superseded and hidden rows.
-2. Entries with files in `src/replication`, under `replication_test`'s faults. The gate is at the leader that proposes `kStageFiles`.
-3. The private store and its two methods, then `BulkWriter` with a source that can be repeated. Measure here: this step reaches the load's target.
-4. The gateway's `COPY`, `INSERT ... SELECT` and rewrites, then replacements, and then the deletions above.
-
-The simulator needs a ledger transaction that attaches files, with a builder that crashes before and after the seal.
+Only after the third step can `WriteBacklog`, the execution of chunks in slices and `LongWorkScheduler`'s shared rate be deleted.

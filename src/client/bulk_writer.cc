@@ -10,6 +10,7 @@
 #include "client/write/batch_preparation.h"
 #include "client/write/bulk_sender.h"
 #include "common/check.h"
+#include "common/process/machine_resources.h"
 
 namespace nyala {
 namespace {
@@ -20,6 +21,9 @@ using client_internal::Context;
 
 constexpr size_t kMaxQueuedCount = 2;
 constexpr Duration kInterruptInterval = 20ms;
+/// With this much, each of 60 loaders can fill whole rowsets of 3,000 tablets.
+constexpr size_t kMaxFileBytes = size_t{2} << 30;
+constexpr size_t kMaxCompressionThreadCount = 8;
 
 class ThreadedBulkWriter : public BulkWriter {
  public:
@@ -96,7 +100,8 @@ class ThreadedBulkWriter : public BulkWriter {
     Context context(*environment_, options_.client);
     BulkSender sender(context, table_,
                       session_name.empty() ? context.writes.create_session({})
-                                           : context.writes.create_fencing_session(session_name));
+                                           : context.writes.create_fencing_session(session_name),
+                      std::min(kMaxFileBytes, get_available_memory_bytes() / 8));
     const Result<void> sent = send_input(context, sender);
     environment_->stop_tasks();
     const std::lock_guard lock(mutex_);
@@ -191,9 +196,11 @@ Result<std::unique_ptr<BulkWriter>> BulkWriter::create_writer(ConnectOptions opt
                                                               std::string session_name) {
   if (options.client.master_addresses.empty())
     return make_error(ErrorCode::kInvalidArgument, "create_writer: master_addresses is empty");
-  ASSIGN_OR_RETURN(auto environment, create_real_environment(
-                                         {.executor_thread_count = 1,
-                                          .credentials_directory = options.credentials_directory}));
+  ASSIGN_OR_RETURN(
+      auto environment,
+      create_real_environment(
+          {.executor_thread_count = std::min(kMaxCompressionThreadCount, get_available_cpu_count()),
+           .credentials_directory = options.credentials_directory}));
   return std::make_unique<ThreadedBulkWriter>(std::move(options), std::move(environment),
                                               std::move(table), std::move(session_name));
 }

@@ -11,6 +11,7 @@
 #include "server/cluster_member.h"
 #include "tserver/activity_reporter.h"
 #include "tserver/exchange/exchange_service.h"
+#include "tserver/load/load_service.h"
 #include "tserver/maintenance/producer_transfer.h"
 #include "tserver/maintenance/scrubber.h"
 #include "tserver/read/open_scans.h"
@@ -93,6 +94,7 @@ class TabletServer final : public Server, public TabletService {
         release_free_memory_(options.release_free_memory),
         on_memory_shortage_(options.on_memory_shortage),
         budget_(options.memory_limit_bytes, read_resident_bytes_ ? read_resident_bytes_() : 0),
+        load_limits_(choose_load_limits(budget_, options.storage, options.min_load_file_bytes)),
         work_scheduler_(
             environment, budget_.get_scan_bytes(),
             [this] { environment_.get_loop().post_task([this] { balance_memory(); }); }),
@@ -178,6 +180,8 @@ class TabletServer final : public Server, public TabletService {
                       rpc_server);
     splitter_.emplace(environment_.get_loop(), host, registry_, member_->get_server_id(),
                       [this](TabletId id) { member_->report_tablet(id); });
+    load_service_.emplace(environment_, rpc_server, target, *storage_, budget_, metrics_,
+                          member_->get_server_id(), load_limits_);
     chunk_collector_.emplace(environment_, rpc_server, registry_);
     decision_service_.emplace(
         target, rpc_server, metrics_,
@@ -354,7 +358,8 @@ class TabletServer final : public Server, public TabletService {
                             .scan_bytes = work_scheduler_.get_memory().get_used_bytes(),
                             .scan_cache_bytes = scan_cache_ ? scan_cache_->get_size_bytes() : 0,
                             .socket_bytes = network.total_bytes,
-                            .throttled_write_bytes = write_service_->get_throttled_bytes()};
+                            .throttled_write_bytes = write_service_->get_throttled_bytes() +
+                                                     load_service_->get_memory_bytes()};
     if (read_resident_bytes_) {
       budget_.observe_heap_bytes(read_heap_bytes_(), usage,
                                  environment_.get_loop().get_monotonic_time());
@@ -439,6 +444,7 @@ class TabletServer final : public Server, public TabletService {
   const std::function<void()> release_free_memory_;
   std::function<void()> on_memory_shortage_;
   MemoryBudget budget_;
+  const LoadLimits load_limits_;
   WorkScheduler work_scheduler_;
   /// Null if it is turned off.
   const std::unique_ptr<ScanCache> scan_cache_;
@@ -466,6 +472,7 @@ class TabletServer final : public Server, public TabletService {
   ReplicaHost* host_ = nullptr;
   std::optional<TimestampSource> timestamps_;
   std::optional<WriteService> write_service_;
+  std::optional<LoadService> load_service_;
   std::optional<ReadService> read_service_;
   std::optional<ViewService> view_service_;
   std::optional<ExchangeService> exchange_service_;

@@ -26,6 +26,8 @@ struct TabletServerOptions {
   ScanCacheOptions scan_cache;
   /// Its limit_bytes is ignored: it is 1/8 of the memory limit. They are off with the scan cache.
   ClusteredCopyOptions clustered_copies;
+  /// The rows of a load are written as a file only from this size on, per tablet.
+  size_t min_load_file_bytes = 1 << 20;
   /// Reads and writes that take this long are logged.
   Duration slow_request_threshold = SlowRequestLog::kDefaultThreshold;
   /// The server sends its rows of the query history. Off only in the scenarios that do not read it.

@@ -24,6 +24,7 @@ void ClientHost::start_process() {
   Environment& environment = machine_.start_process([this] {
     cached_route_reader_.reset();
     query_runner_.reset();
+    loader_.reset();
     versioned_writer_.reset();
     change_follower_.reset();
     order_prober_.reset();
@@ -56,6 +57,7 @@ void ClientHost::start_process() {
   if (hash_bytes(host_name_, workload_.scenario.simulation.seed + 1) % 2 == 0)
     change_follower_.emplace(*process_, host_name_, table_copy_);
   if (workload_.versioned_table.table) versioned_writer_.emplace(*process_);
+  if (workload_.loaded_table.table) loader_.emplace(*process_, options_);
   if (!workload_.query_tables.empty()) query_runner_.emplace(*process_);
   if (!workload_.ledger.is_enabled) return;
   ledger_clients_.emplace_back(*process_, options_);

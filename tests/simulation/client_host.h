@@ -10,6 +10,7 @@
 #include "simulation/change_follower.h"
 #include "simulation/dashboard_reader.h"
 #include "simulation/ledger_client.h"
+#include "simulation/loader.h"
 #include "simulation/lookup_reader.h"
 #include "simulation/order_prober.h"
 #include "simulation/query_runner.h"
@@ -55,6 +56,7 @@ class ClientHost {
   std::optional<OrderProber> order_prober_;
   std::optional<ChangeFollower> change_follower_;
   std::optional<VersionedWriter> versioned_writer_;
+  std::optional<Loader> loader_;
   std::optional<QueryRunner> query_runner_;
   std::optional<CachedRouteReader> cached_route_reader_;
 };

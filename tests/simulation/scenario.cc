@@ -34,6 +34,7 @@ void draw_servers(Random& random, Scenario& scenario) {
   scenario.tablet_server.storage.rows_per_block = draw_element<size_t>(random, {64, 64, 64, 256});
   scenario.tablet_server.storage.max_rowset_row_count =
       draw_element<size_t>(random, {1, 1, 4, 64}) * scenario.tablet_server.storage.rows_per_block;
+  scenario.tablet_server.min_load_file_bytes = 100;
   scenario.tablet_server.scan_cache = {.min_block_age = 0s, .entry_row_count = 1};
   scenario.client.views = {
       .first_build_scan = draw_element<uint32_t>(random, {1, 1, 4}),

@@ -40,6 +40,8 @@ constexpr std::array kReportedMetrics = {"nyala_copy_sent_bytes_total",
                                          "nyala_scan_cache_hit_rows_total",
                                          "nyala_scan_cache_corrected_rows_total",
                                          "nyala_disk_moves_total",
+                                         "nyala_load_attached_rows_total",
+                                         "nyala_load_returned_rows_total",
                                          "nyala_clustered_scans_total"};
 
 /// Redirects the default logger for its lifetime.
@@ -118,6 +120,7 @@ class Simulator {
     RETURN_IF_ERROR(create_query_tables());
     RETURN_IF_ERROR(create_versioned_table());
     RETURN_IF_ERROR(create_counter_table());
+    RETURN_IF_ERROR(create_loaded_table());
     for (size_t index = 0; index < scenario_.client_count; ++index) {
       clients_.emplace_back(workload_, fmt::format("client{}", index), client_options_, false);
     }
@@ -306,6 +309,17 @@ class Simulator {
     ASSIGN_OR_RETURN(workload_.counter_table.table,
                      run_operation<TableHandle>("the creation of a table", [&](auto on_result) {
                        process_->client.create_table(make_counter_table(scenario_), on_result);
+                     }));
+    return {};
+  }
+
+  Result<void> create_loaded_table() {
+    Random random(hash_bytes("loads", scenario_.simulation.seed));
+    if (!random.draw_bool(0.3)) return {};
+    ASSIGN_OR_RETURN(workload_.loaded_table.table,
+                     run_operation<TableHandle>("the creation of a table", [&](auto on_result) {
+                       process_->client.create_table(make_loaded_table(scenario_, random),
+                                                     on_result);
                      }));
     return {};
   }
@@ -499,6 +513,11 @@ class Simulator {
     injector_->break_lasting_link({"admin"});
     RETURN_IF_ERROR(refresh_table());
     RETURN_IF_ERROR(scan_table(ReplicaPreference::kFollower));
+    if (workload_.loaded_table.table) {
+      RETURN_IF_ERROR(run_operation<void>("the final read of the loads", [&](auto on_result) {
+        read_loaded_rows(*process_, ReplicaPreference::kLeader, on_result);
+      }));
+    }
     RETURN_IF_ERROR(run_operation<void>(
         "the final write", [&](auto on_result) { increment_all_rows(*process_, on_result); }));
     return scan_table(ReplicaPreference::kLeader);

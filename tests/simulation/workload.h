@@ -46,6 +46,23 @@ struct CounterTable {
   std::map<int64_t, Row> rows;
 };
 
+/// See loader.h.
+struct LoadedTable {
+  struct Row {
+    int64_t increment_count = 0;
+    /// Once the whole load has applied. 0 if the row is deleted.
+    int64_t final_count = 0;
+  };
+  struct Load {
+    std::vector<Row> rows;
+  };
+
+  /// Null unless the seed has such a table.
+  TableHandle table;
+  std::vector<Load> loads;
+  std::vector<size_t> acknowledged_indexes;
+};
+
 struct Workload {
   Workload(const Scenario& scenario, Simulation& simulation)
       : scenario(scenario),
@@ -84,6 +101,7 @@ struct Workload {
   Ledger ledger;
   VersionedTable versioned_table;
   CounterTable counter_table;
+  LoadedTable loaded_table;
   /// Per key, the writes that are in flight or have an unknown outcome.
   std::vector<uint32_t> unresolved_write_counts;
   /// Every latest snapshot that is requested from now on is at or above this.

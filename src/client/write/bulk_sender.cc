@@ -4,6 +4,9 @@
 #include <ranges>
 
 #include "client/context.h"
+#include "common/check.h"
+#include "common/version_gate.h"
+#include "storage/format/compression.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -14,21 +17,54 @@ constexpr size_t kMaxEntryBytes = 256 << 10;
 /// Beyond 3,072 tablets, the entries shrink instead.
 constexpr size_t kMaxDefaultMemoryBytes = 384 << 20;
 constexpr size_t kMaxRowCountBytes = 5;
+/// A full rowset of typical rows, compressed.
+constexpr size_t kMaxFileBytesPerTablet = 40 << 20;
+
+void decompress_entry(BulkEntry& entry) {
+  ByteReader reader(entry.operations);
+  std::string scratch;
+  entry.operations = std::string(storage::read_compressed(reader, scratch));
+  NYALA_CHECK(!reader.has_failed());
+}
 
 }  // namespace
 
-BulkSender::BulkSender(Context& context, TableHandle table, std::unique_ptr<WriteSession> session)
-    : context_(context), table_(std::move(table)), session_(std::move(session)) {
+BulkSender::BulkSender(Context& context, TableHandle table, std::unique_ptr<WriteSession> session,
+                       size_t max_file_bytes)
+    : context_(context),
+      table_(std::move(table)),
+      session_(std::move(session)),
+      max_file_bytes_(max_file_bytes) {
   if (Result<void> checked = context_.router.check_cluster(*table_); !checked)
     failure_ = std::move(checked).error();
   set_routes(context_.router.resolve_table(table_));
+  // A new process learns the cluster version from its first response.
+  if (files_ && !routes_->tablets.empty() &&
+      !context_.environment.get_version_gate().is_feature_enabled(kLoadFilesFeature))
+    context_.router.refresh_table(*routes_->tablets.front()->table, {});
 }
 
 BulkSender::~BulkSender() { session_->cancel_writes(); }
 
 void BulkSender::set_routes(RoutesHandle routes) {
+  const bool has_same_tablets = routes_ != nullptr && routes_->tablets == routes->tablets;
   routes_ = std::move(routes);
-  buffers_.resize(routes_->tablets.size());
+  if (has_same_tablets) return;
+  ++routes_generation_;
+  for (const TabletBuffer& buffer : buffers_) earlier_write_count_ += buffer.unfinished_count;
+  buffers_.assign(routes_->tablets.size(), {});
+  if (max_file_bytes_ != 0) {
+    files_.emplace(
+        context_, *session_, routes_,
+        std::min(max_file_bytes_, (buffers_.size() + 1) * kMaxFileBytesPerTablet),
+        FileLoadSender::Callbacks{.on_applied =
+                                      [this](uint32_t row_count, Timestamp commit_timestamp) {
+                                        acknowledged_row_count_ += row_count;
+                                        max_commit_timestamp_ =
+                                            std::max(max_commit_timestamp_, commit_timestamp);
+                                      },
+                                  .on_returned = std::bind_front(&BulkSender::queue_entry, this)});
+  }
   const size_t entry_count = 2 * std::max<size_t>(buffers_.size(), 1);
   max_buffered_bytes_ = std::max(context_.options.max_buffered_write_bytes,
                                  std::min(entry_count * kMinEntryBytes, kMaxDefaultMemoryBytes));
@@ -37,15 +73,15 @@ void BulkSender::set_routes(RoutesHandle routes) {
 }
 
 bool BulkSender::has_capacity() const {
-  return buffered_bytes_ < max_buffered_bytes_ &&
-         (!has_replaced_routes_ || unsent_entry_count_ == 0);
+  return buffered_bytes_ + (files_ ? files_->get_uncompressed_bytes() : 0) < max_buffered_bytes_ &&
+         (!files_ || files_->has_capacity()) && (!has_replaced_routes_ || !has_unsent_entries());
 }
 
 // The pipeline keeps the order of a session's writes across splits, once it has them.
 bool BulkSender::update_routes() {
   const RoutesHandle& newest = context_.router.resolve_table(table_);
   if (newest == routes_) return true;
-  has_replaced_routes_ = unsent_entry_count_ != 0 && newest->tablets != routes_->tablets;
+  has_replaced_routes_ = has_unsent_entries() && newest->tablets != routes_->tablets;
   has_replaced_routes_ ? flush_rows() : set_routes(newest);
   return !has_replaced_routes_;
 }
@@ -68,11 +104,11 @@ Result<void> BulkSender::add_rows(const EncodedBatch& batch) {
 void BulkSender::append_row(uint32_t tablet_index, const EncodedBatch& batch,
                             std::string_view row) {
   TabletBuffer& buffer = buffers_[tablet_index];
-  Entry& entry = buffer.open_entry;
+  BulkEntry& entry = buffer.open_entry;
   // With room for a new run, and for the row counts of that and the last one.
   const size_t max_added_bytes = batch.encoded_spec.size() + row.size() + 2 * kMaxRowCountBytes;
   if (entry.operations.size() + max_added_bytes > entry.charged_bytes) {
-    finish_entry(tablet_index);
+    finish_entry(tablet_index, /*is_full=*/true);
     entry.charged_bytes = std::max(entry_bytes_, max_added_bytes);
     entry.operations.reserve(entry.charged_bytes);
     buffered_bytes_ += entry.charged_bytes;
@@ -88,7 +124,7 @@ void BulkSender::append_row(uint32_t tablet_index, const EncodedBatch& batch,
   }
   entry.operations += row;
   ++buffer.run_row_count;
-  if (entry.charged_bytes > entry_bytes_) finish_entry(tablet_index);
+  if (entry.charged_bytes > entry_bytes_) finish_entry(tablet_index, /*is_full=*/true);
 }
 
 void BulkSender::finish_run(TabletBuffer& buffer) {
@@ -100,16 +136,39 @@ void BulkSender::finish_run(TabletBuffer& buffer) {
   buffer.open_entry.row_count += std::exchange(buffer.run_row_count, 0);
 }
 
-void BulkSender::finish_entry(uint32_t tablet_index) {
+bool BulkSender::should_use_file(uint32_t tablet_index, bool is_full) const {
+  if (!files_ || files_->has_entries(tablet_index)) return files_.has_value();
+  // A small table is about to be split.
+  return is_full && earlier_write_count_ == 0 && !routes_->table->is_small &&
+         files_->accepts_entries(tablet_index) &&
+         context_.environment.get_version_gate().is_feature_enabled(kLoadFilesFeature);
+}
+
+void BulkSender::finish_entry(uint32_t tablet_index, bool is_full) {
   TabletBuffer& buffer = buffers_[tablet_index];
   if (buffer.run_row_count == 0) return;
   finish_run(buffer);
-  buffer.full_entries.push_back(std::exchange(buffer.open_entry, {}));
+  BulkEntry entry = std::exchange(buffer.open_entry, {});
+  buffered_bytes_ -= entry.charged_bytes;
+  --unsent_entry_count_;
+  if (!should_use_file(tablet_index, is_full)) return queue_entry(tablet_index, std::move(entry));
+  if (const auto checked = create_submission(entry); !checked && !failure_)
+    failure_ = checked.error();
+  if (!failure_) files_->add_entry(tablet_index, std::move(entry), routes_->table->schema.version);
+}
+
+void BulkSender::queue_entry(uint32_t tablet_index, BulkEntry entry) {
+  TabletBuffer& buffer = buffers_[tablet_index];
+  buffered_bytes_ += entry.charged_bytes;
+  ++unsent_entry_count_;
+  buffer.full_entries.push_back(std::move(entry));
+  if (buffer.unfinished_count++ == 0 && files_) files_->set_blocked(tablet_index, true);
   queue_tablet(tablet_index);
 }
 
 void BulkSender::flush_rows() {
-  for (uint32_t index = 0; index < buffers_.size(); ++index) finish_entry(index);
+  for (uint32_t index = 0; index < buffers_.size(); ++index) finish_entry(index, /*is_full=*/false);
+  if (files_) files_->flush_entries();
 }
 
 void BulkSender::queue_tablet(uint32_t tablet_index) {
@@ -126,17 +185,17 @@ void BulkSender::send_entries(ServerQueue& queue) {
       queue_tablet(tablet_index);
       continue;
     }
-    std::vector<Entry>& entries = buffers_[tablet_index].full_entries;
-    Entry entry = std::move(entries.front());
-    entries.erase(entries.begin());
+    std::deque<BulkEntry>& entries = buffers_[tablet_index].full_entries;
+    BulkEntry entry = std::move(entries.front());
+    entries.pop_front();
     --unsent_entry_count_;
     if (Result<void> sent = send_entry(queue, tablet_index, std::move(entry)); !sent)
       failure_ = std::move(sent).error();
   }
 }
 
-Result<void> BulkSender::send_entry(ServerQueue& queue, uint32_t tablet_index, Entry entry) {
-  const auto submission = std::make_shared<Submission>(context_.scheduler);
+Result<std::shared_ptr<Submission>> BulkSender::create_submission(const BulkEntry& entry) const {
+  auto submission = std::make_shared<Submission>(context_.scheduler);
   submission->routes = routes_;
   std::vector<WriteBatch> runs;
   for (const auto& spec : entry.caller_specs) runs.emplace_back(*spec);
@@ -144,25 +203,43 @@ Result<void> BulkSender::send_entry(ServerQueue& queue, uint32_t tablet_index, E
   if (!context_.options.ignores_sql_rules)
     submission->checked_specs.append_range(std::views::transform(runs, &WriteBatch::spec));
   RETURN_IF_ERROR(check_definition(*submission, *routes_));
+  return submission;
+}
 
+Result<void> BulkSender::send_entry(ServerQueue& queue, uint32_t tablet_index, BulkEntry entry) {
+  ASSIGN_OR_RETURN(const std::shared_ptr<Submission> submission, create_submission(entry));
+  if (entry.uncompressed_bytes != 0) decompress_entry(entry);
+  submission->first_sequence = entry.sequence;
   const size_t write_bytes = entry.operations.size();
   submission->operations = SharedBytes(std::move(entry.operations));
   submission->row_indexes.assign_range(std::views::iota(uint32_t{0}, entry.row_count));
   submission->writes.push_back({.submission = submission.get(),
                                 .tablet = routes_->tablets[tablet_index].get(),
                                 .operations_size = static_cast<uint32_t>(write_bytes),
-                                .row_count = entry.row_count});
+                                .row_count = entry.row_count,
+                                .is_ambiguous = entry.is_ambiguous,
+                                .first_attempt = entry.first_attempt});
   queue.window.start_write(write_bytes);
-  auto on_result = [this, &queue, write_bytes, charged_bytes = entry.charged_bytes,
+  auto on_result = [this, &queue, write_bytes, charged_bytes = entry.charged_bytes, tablet_index,
+                    generation = routes_generation_,
                     start_time = context_.scheduler.get_time()](const WriteResult& result) {
     buffered_bytes_ -= charged_bytes;
     queue.window.finish_write(write_bytes, start_time, context_.scheduler.get_time());
     record_result(result);
+    finish_write(tablet_index, generation);
     send_entries(queue);
   };
   context_.writes.submit_encoded_write(*session_, submission,
                                        lifetime_.guard_callback(std::move(on_result)));
   return {};
+}
+
+void BulkSender::finish_write(uint32_t tablet_index, uint64_t generation) {
+  if (generation != routes_generation_) {
+    --earlier_write_count_;
+  } else if (--buffers_[tablet_index].unfinished_count == 0 && files_ && !failure_) {
+    files_->set_blocked(tablet_index, false);
+  }
 }
 
 void BulkSender::record_result(const WriteResult& result) {

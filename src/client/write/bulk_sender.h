@@ -12,15 +12,18 @@
 #include "client/routing/router.h"
 #include "client/write.h"
 #include "client/write/encoded_rows.h"
+#include "client/write/file_load_sender.h"
 #include "client/write/send_window.h"
 
 namespace nyala::client_internal {
 
 struct Context;
+struct Submission;
 
-/// Each tablet has one open entry. A full one waits in the tablet's queue for the SendWindow of its
-/// leader, and then enters the WritePipeline, which retries it. The rows of one key apply in the
-/// order of the add_rows calls.
+/// Each tablet has one open entry. A full one goes to the FileLoadSender. If that does not take it
+/// or gives it back, it waits in the tablet's queue for the SendWindow of its leader, and then
+/// enters the WritePipeline, which retries it. A tablet uses one of the two paths at a time, so the
+/// rows of one key apply in the order of the add_rows calls.
 ///
 /// The open entries take at most half of the memory limit, so has_capacity becomes true without
 /// more rows. The rest absorbs the backlog of slow servers. Destruction cancels the writes.
@@ -28,7 +31,9 @@ struct Context;
 class BulkSender {
  public:
   /// The rows must be valid for `table`. `session` must lack a caller-supplied client ID.
-  BulkSender(Context& context, TableHandle table, std::unique_ptr<WriteSession> session);
+  /// The FileLoadSender may hold up to `max_file_bytes` more. With 0, there is none.
+  BulkSender(Context& context, TableHandle table, std::unique_ptr<WriteSession> session,
+             size_t max_file_bytes = 0);
   ~BulkSender();
 
   /// False while the memory limit is reached, or entries for replaced routes are unsent.
@@ -42,7 +47,7 @@ class BulkSender {
   void flush_rows();
 
   /// True if every added row is acknowledged.
-  bool is_idle() const { return buffered_bytes_ == 0; }
+  bool is_idle() const { return buffered_bytes_ == 0 && (!files_ || files_->is_idle()); }
   /// The first write that failed, or row that was neither applied nor skipped. No later entry is
   /// sent.
   const std::optional<Error>& get_failure() const { return failure_; }
@@ -51,22 +56,15 @@ class BulkSender {
   size_t get_buffered_bytes() const { return buffered_bytes_; }
 
  private:
-  struct Entry {
-    std::string operations;
-    /// That of each run.
-    std::vector<std::shared_ptr<const WriteSpec>> caller_specs;
-    uint32_t row_count = 0;
-    /// Its part of buffered_bytes_.
-    size_t charged_bytes = 0;
-  };
-
   struct TabletBuffer {
-    Entry open_entry;
+    BulkEntry open_entry;
     /// The last run of open_entry, whose row count is inserted when it ends.
     size_t run_offset = 0;
     size_t run_spec_bytes = 0;
     uint32_t run_row_count = 0;
-    std::vector<Entry> full_entries;
+    std::deque<BulkEntry> full_entries;
+    /// Those, and the entries in the pipeline.
+    size_t unfinished_count = 0;
   };
 
   struct ServerQueue {
@@ -78,16 +76,32 @@ class BulkSender {
   void set_routes(RoutesHandle routes);
   void append_row(uint32_t tablet_index, const EncodedBatch& batch, std::string_view row);
   static void finish_run(TabletBuffer& buffer);
-  void finish_entry(uint32_t tablet_index);
+  /// An entry that is not `is_full` starts no file.
+  void finish_entry(uint32_t tablet_index, bool is_full);
+  bool should_use_file(uint32_t tablet_index, bool is_full) const;
+  bool has_unsent_entries() const {
+    return unsent_entry_count_ != 0 || (files_ && !files_->is_idle());
+  }
+  /// Takes an entry that counts in neither buffered_bytes_ nor unsent_entry_count_.
+  void queue_entry(uint32_t tablet_index, BulkEntry entry);
   void queue_tablet(uint32_t tablet_index);
   void send_entries(ServerQueue& queue);
-  Result<void> send_entry(ServerQueue& queue, uint32_t tablet_index, Entry entry);
+  /// The result has no write yet. Errors: those of check_definition.
+  Result<std::shared_ptr<Submission>> create_submission(const BulkEntry& entry) const;
+  Result<void> send_entry(ServerQueue& queue, uint32_t tablet_index, BulkEntry entry);
+  void finish_write(uint32_t tablet_index, uint64_t generation);
   void record_result(const WriteResult& result);
 
   Context& context_;
   const TableHandle table_;
   const std::unique_ptr<WriteSession> session_;
+  const size_t max_file_bytes_;
   RoutesHandle routes_;
+  /// Counts the changes of routes_->tablets.
+  uint64_t routes_generation_ = 0;
+  /// The unfinished writes from before the last one.
+  size_t earlier_write_count_ = 0;
+  std::optional<FileLoadSender> files_;
   size_t max_buffered_bytes_ = 0;
   size_t entry_bytes_ = 0;
   /// Parallel to routes_->tablets.
@@ -95,7 +109,7 @@ class BulkSender {
   /// By RemoteServer::index.
   std::map<size_t, ServerQueue> queues_;
   std::vector<uint32_t> tablet_by_row_;
-  /// The open, full and unacknowledged entries.
+  /// The open, full and unacknowledged entries, without those of files_.
   size_t buffered_bytes_ = 0;
   /// The open and full ones.
   size_t unsent_entry_count_ = 0;

@@ -222,7 +222,7 @@ TabletWrite make_tablet_write(const PendingWrite& write) {
       .tablet_id = write.tablet->id,
       .identity = {.client_id = session.client_id,
                    .sequence = get_sequence(write),
-                   .lowest_unfinished_sequence = session.submissions.begin()->first,
+                   .lowest_unfinished_sequence = session.get_lowest_unfinished_sequence(),
                    .predecessor_sequence =
                        write.previous && !session.is_binding ? get_sequence(*write.previous) : 0,
                    .first_attempt = write.first_attempt,
@@ -339,8 +339,19 @@ OperationId WritePipeline::submit_encoded_write(WriteSession& session,
                                                 WriteCallback on_result) {
   const std::shared_ptr<SessionState>& state = dynamic_cast<Session&>(session).get_state();
   NYALA_CHECK(!state->is_restartable);
-  submission->first_sequence = state->next_sequence;
+  if (state->reserved_sequences.erase(submission->first_sequence) == 0)
+    submission->first_sequence = state->next_sequence;
   return start_submission(state, submission, std::nullopt, std::move(on_result));
+}
+
+uint64_t WritePipeline::reserve_sequence(WriteSession& session) {
+  SessionState& state = *dynamic_cast<Session&>(session).get_state();
+  state.reserved_sequences.insert(state.reserved_sequences.end(), state.next_sequence);
+  return state.next_sequence++;
+}
+
+void WritePipeline::release_sequence(WriteSession& session, uint64_t sequence) {
+  dynamic_cast<Session&>(session).get_state()->reserved_sequences.erase(sequence);
 }
 
 OperationId WritePipeline::start_submission(const std::shared_ptr<SessionState>& session,

@@ -14,6 +14,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <map>
@@ -66,6 +67,12 @@ struct RemovedWrites {
 };
 
 struct SessionState {
+  /// Requires a submission or a reserved sequence number.
+  uint64_t get_lowest_unfinished_sequence() const {
+    return std::min(submissions.empty() ? UINT64_MAX : submissions.begin()->first,
+                    reserved_sequences.empty() ? UINT64_MAX : *reserved_sequences.begin());
+  }
+
   ClientId client_id;
   bool is_restartable = false;
   bool is_binding = false;
@@ -80,6 +87,8 @@ struct SessionState {
   std::map<TableId, RemovedWrites> removed_writes;
   /// The submissions with unfinished writes, by first sequence number.
   absl::btree_map<uint64_t, Submission*> submissions;
+  /// See WritePipeline::reserve_sequence.
+  absl::btree_set<uint64_t> reserved_sequences;
   size_t unreported_count = 0;
   /// The Router::get_replacement_count at which no queue had to be divided.
   std::optional<uint64_t> checked_division_count;
@@ -102,10 +111,15 @@ class WritePipeline {
                                    const TableHandle& table, std::span<const WriteBatch> batches,
                                    const WriteOptions& options, WriteCallback on_result);
   /// Sends a submission whose rows the caller has checked and encoded, whatever has_capacity says.
-  /// Requires a session of this pipeline without a caller-supplied client ID.
+  /// Requires a session of this pipeline without a caller-supplied client ID. Its first_sequence is
+  /// 0, or a reserved one that is above those of the session's other writes to its tablet.
   OperationId submit_encoded_write(WriteSession& session,
                                    const std::shared_ptr<Submission>& submission,
                                    WriteCallback on_result);
+  /// Returns a sequence number of such a session for a write that is sent by other means. It counts
+  /// as unfinished until it is released or submitted.
+  uint64_t reserve_sequence(WriteSession& session);
+  void release_sequence(WriteSession& session, uint64_t sequence);
   /// Does nothing unless `id` is an unfinished submission.
   void cancel_submission(OperationId id);
   bool has_capacity() const;

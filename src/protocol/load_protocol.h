@@ -1,0 +1,55 @@
+// The requests with which a client has the rows of a load collected in a *build*, which becomes a
+// file that every replica attaches. docs/internals/loads.md describes the protocol.
+#pragma once
+
+#include "common/feature.h"
+#include "protocol/tserver_protocol.h"
+
+namespace nyala {
+
+inline constexpr Feature kLoadFilesFeature{.version = 7, .name = "loads as attached files"};
+
+inline constexpr RpcMethod kLoadRowsMethod{170};  ///< These three require PeerRole::kReadWrite.
+inline constexpr RpcMethod kAwaitBuildMethod{171};
+inline constexpr RpcMethod kSealBuildMethod{172};
+inline constexpr RpcMethod kTransferLoadFileMethod{173};  ///< Between servers.
+
+/// Unique among the builds of all servers, with high probability.
+using BuildId = TaggedInteger<struct BuildIdTag, uint64_t>;
+
+/// Adds a write to the open build of its tablet. The response is a LoadResponse with the build, and
+/// is delayed while the server's builds exceed their memory. The write is not durable until that
+/// build has applied. It keeps its identity, so that kWriteMethod can repeat it.
+struct LoadRowsRequest {
+  /// Its operations are the output of storage::write_compressed. It is not a producer's.
+  TabletWrite write;
+  /// Of the operations before their compression.
+  uint32_t size_bytes = 0;
+  uint32_t row_count = 0;
+};
+
+/// With kAwaitBuildMethod, the response is a LoadResponse with the result of all writes of the
+/// client in the build. The build omits them if the client has no such call pending. For the build
+/// 0 the response comes at once, and has only the clock.
+///
+/// With kSealBuildMethod, a one-way message: the client has no more rows, or needs its memory.
+struct BuildRequest {
+  TabletId tablet_id;
+  BuildId build_id;
+  ClientId client_id;
+};
+
+/// What a failure means for the writes:
+///
+///   kNotLeader, kReplicaLagging  Not applied. The leader may take them again, in order.
+///   kOutcomeUnknown              They may have applied. Repeat them with kWriteMethod.
+///   Any other                    Not applied. Send them with kWriteMethod.
+struct LoadResponse {
+  Timestamp server_clock;
+  BuildId build_id;
+  /// Of an awaited build, each of whose rows has the outcome kInserted.
+  Timestamp commit_timestamp;
+  std::optional<TabletError> failure;
+};
+
+}  // namespace nyala

@@ -1,0 +1,70 @@
+// Turns the writes of a sealed build into a file, copies that to every member, and logs it.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "protocol/load_protocol.h"
+#include "storage/load_file.h"
+#include "tserver/load/load_file_transfer.h"
+#include "tserver/write/command_batch.h"
+
+namespace nyala {
+
+struct BuildContext {
+  Environment& environment;
+  CommandTarget target;
+  StorageContext& storage;
+  LoadFileTransfer& transfer;
+};
+
+/// Returns kNotLeader, or kUnavailable if a file could not reach every member at present.
+Result<void> check_load_tablet(const Tablet* tablet);
+
+/// Thread ownership: the event loop, except for the steps of write_file.
+class BuildJob : public std::enable_shared_from_this<BuildJob> {
+ public:
+  struct Callbacks {
+    /// Runs once the writes' memory is freed, whatever the result, and before `on_done`.
+    Task on_built;
+    /// Gets the commit timestamp, which is issued, or an error as LoadResponse describes it.
+    std::move_only_function<void(Result<Timestamp>)> on_done;
+  };
+
+  /// The callbacks run later. `context` must outlive the event loop's tasks.
+  static void start_job(const BuildContext& context, Tablet& tablet,
+                        std::vector<LoadRowsRequest> writes, Callbacks callbacks);
+
+  BuildJob(const BuildContext& context, Tablet& tablet, std::vector<LoadRowsRequest> writes,
+           Callbacks callbacks);
+
+ private:
+  /// Returns the tablet if its replica, its leadership and its schema are those of the start.
+  Result<Tablet*> find_tablet() const;
+  void submit_step();
+  /// These two run on the executor. The first sets file_.file at the last step.
+  Result<void> write_file(TabletStore& store);
+  Result<void> add_write(LoadRowsRequest write);
+  void distribute_file();
+  void propose_command(Result<void> admitted);
+  void finish_command(const CommandResult& result);
+  /// Requires that no entry names the file.
+  void abandon_file(Error error);
+
+  const BuildContext& context_;
+  const TabletId tablet_id_;
+  const uint64_t store_id_;
+  const Term term_;
+  const std::shared_ptr<const TabletDescriptor> descriptor_;
+  const std::shared_ptr<LoadFiles> load_files_;
+  const Configuration configuration_;
+  Callbacks callbacks_;
+
+  std::vector<LoadRowsRequest> writes_;
+  /// Has those of writes_ that writer_ has received.
+  AttachCommand command_;
+  std::unique_ptr<LoadFileWriter> writer_;
+  BuiltFile file_;
+};
+
+}  // namespace nyala

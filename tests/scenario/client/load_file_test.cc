@@ -1,0 +1,267 @@
+// Loads whose rows become attached files, and each way in which they return to ordinary writes.
+#include "client/context.h"
+#include "client/write/bulk_sender.h"
+#include "common/version_gate.h"
+#include "scenario/client/client_fixture.h"
+
+namespace nyala {
+namespace {
+
+using client_internal::BulkSender;
+using client_internal::Context;
+
+WriteBatch make_deletions(int64_t first_key, int64_t end_key) {
+  WriteBatch batch = make_increments(first_key, end_key);
+  batch.spec = {.kind = OperationKind::kDelete};
+  batch.rows.columns.pop_back();
+  return batch;
+}
+
+/// Every row is an increment, so one that applies twice has another count.
+class LoadFileTest : public ClientTest {
+ protected:
+  struct Loader {
+    Loader(Environment& environment, const ClientOptions& options, TableHandle table,
+           size_t max_file_bytes)
+        : context(environment, options),
+          sender(std::in_place, context, std::move(table), context.writes.create_session({}),
+                 max_file_bytes) {}
+
+    Context context;
+    std::optional<BulkSender> sender;
+  };
+
+  LoadFileTest() {
+    cluster_options_.tserver_count = 3;
+    cluster_options_.tserver.min_load_file_bytes = 2000;
+    client_options_.max_tablet_write_bytes = 1000;
+  }
+
+  Loader& start_loader(size_t max_file_bytes = 1 << 20) {
+    Environment& environment =
+        cluster_->create_client_environment(fmt::format("loader{}", loaders_.size()));
+    environment.get_version_gate().observe_cluster_version(
+        environment_->get_version_gate().get_cluster_version());
+    return loaders_.emplace_back(environment, client_options_, table_, max_file_bytes);
+  }
+
+  void load_rows(Loader& loader, const WriteBatch& batch) {
+    BulkSender& sender = *loader.sender;
+    do {
+      wait_until([&] { return sender.has_capacity() || sender.get_failure(); });
+    } while (!sender.get_failure() && !sender.update_routes());
+    check_ok(sender.add_rows(EncodedBatch(batch, batch.spec)));
+  }
+
+  void finish_load(Loader& loader) {
+    loader.sender->flush_rows();
+    wait_until([&] { return loader.sender->is_idle() || loader.sender->get_failure(); });
+    ASSERT_FALSE(loader.sender->get_failure()) << loader.sender->get_failure()->message;
+  }
+
+  void run_load(const WriteBatch& batch) {
+    Loader& loader = start_loader();
+    load_rows(loader, batch);
+    finish_load(loader);
+  }
+
+  double sum_metric(const std::string& name) {
+    double sum = 0;
+    for (const SimulatedNode& node : cluster_->get_tservers()) sum += node.get_metric(name);
+    return sum;
+  }
+  double count_attached_rows() { return sum_metric("nyala_load_attached_rows_total"); }
+
+  SimulatedNode& find_follower() {
+    auto& nodes = cluster_->get_tservers();
+    return nodes[&find_leader(0) == &nodes[0] ? 1 : 0];
+  }
+
+  void expect_counts(const Counts& expected) {
+    EXPECT_TRUE(check_ok(read_counts()) == expected);
+    EXPECT_TRUE(check_ok(read_counts({.replica_preference = ReplicaPreference::kFollower})) ==
+                expected);
+  }
+
+  std::list<Loader> loaders_;
+};
+
+TEST_F(LoadFileTest, attaches_one_file_for_several_loaders_without_logging_rows) {
+  start_cluster(make_count_table(1));
+  const Snapshot earlier = get_latest_snapshot();
+  const double wal_bytes = sum_metric("nyala_wal_written_bytes_total");
+  for (int64_t part = 0; part < 3; ++part)
+    load_rows(start_loader(), make_increments(part * 50'000, (part + 1) * 50'000));
+  get_simulation().run_for(500ms);
+  EXPECT_TRUE(check_ok(read_counts()).empty());
+  for (Loader& loader : loaders_) loader.sender->flush_rows();
+  for (Loader& loader : loaders_) finish_load(loader);
+
+  expect_counts(make_counts(0, 150'000, 1));
+  EXPECT_TRUE(check_ok(read_counts({.snapshot = earlier})).empty());
+  EXPECT_GT(count_attached_rows(), 149'000);
+  EXPECT_EQ(loaders_.front().sender->get_acknowledged_row_count(), 50'000);
+  // A row has 11 bytes, and each of the three replicas would log it.
+  EXPECT_LT(sum_metric("nyala_wal_written_bytes_total") - wal_bytes, 150'000 * 3 * 4);
+  EXPECT_EQ(loaders_.front().sender->get_max_commit_timestamp(),
+            loaders_.back().sender->get_max_commit_timestamp());
+  increment_rows(0, 150'000 / 10);
+  EXPECT_EQ(check_ok(read_counts()).at(0), 2);
+}
+
+TEST_F(LoadFileTest, seals_builds_when_the_client_needs_its_memory) {
+  start_cluster(make_count_table(2));
+  Loader& loader = start_loader(/*max_file_bytes=*/20'000);
+  const MonotonicTime start_time = get_time();
+  for (int64_t key = 0; key < 100'000; key += 500) {
+    load_rows(loader, make_increments(key, key + 500));
+    get_simulation().run_for(1ms);
+  }
+  EXPECT_GT(loader.sender->get_acknowledged_row_count(), 50'000);
+  EXPECT_LT(get_time() - start_time, 2s);
+  finish_load(loader);
+  expect_counts(make_counts(0, 100'000, 1));
+  EXPECT_GT(count_attached_rows(), 95'000);
+}
+
+TEST_F(LoadFileTest, writes_rows_if_a_key_exists_or_repeats) {
+  start_cluster(make_count_table(1));
+  increment_rows(700, 701);
+  run_load(make_increments(0, 1000));
+  Loader& loader = start_loader();
+  load_rows(loader, make_increments(1000, 2000));
+  load_rows(loader, make_increments(1999, 3000));
+  finish_load(loader);
+  Counts expected = make_counts(0, 3000, 1);
+  expected[700] = expected[1999] = 2;
+  expect_counts(expected);
+  EXPECT_EQ(count_attached_rows(), 0);
+  EXPECT_EQ(sum_metric("nyala_load_returned_rows_total"), 3001);
+}
+
+TEST_F(LoadFileTest, inserts_the_rows_of_a_file_that_has_a_deleted_key) {
+  start_cluster(make_count_table(1));
+  increment_rows(0, 100);
+  ASSERT_FALSE(write_batches({make_deletions(0, 1)}).error);
+  Loader& loader = start_loader();
+  load_rows(loader, make_increments(0, 1));
+  load_rows(loader, make_increments(100, 1000));
+  finish_load(loader);
+  expect_counts(make_counts(0, 1000, 1));
+  EXPECT_EQ(count_attached_rows(), 901);
+  EXPECT_EQ(sum_metric("nyala_storage_attached_bytes_total"), 0);
+}
+
+TEST_F(LoadFileTest, copies_the_file_of_an_entry_that_no_flush_covers) {
+  cluster_options_.tserver.maintenance.poll_interval = 1h;
+  start_cluster(make_count_table(1));
+  run_load(make_increments(0, 1000));
+  SimulatedNode& follower = find_follower();
+  follower.get_machine().kill_process();
+  follower.get_machine().restore_disk(nullptr);
+  check_ok(follower.start_server());
+  wait_until([&] { return follower.get_metric("nyala_storage_attached_bytes_total") != 0; });
+  get_simulation().run_for(1s);
+  find_leader(0).get_machine().kill_process();
+  expect_counts(make_counts(0, 1000, 1));
+}
+
+// The leader stops at each phase in turn: collecting, building, copying, committing and answering.
+TEST_F(LoadFileTest, applies_each_row_once_whenever_the_leader_loses_power) {
+  start_cluster(make_count_table(1));
+  int64_t end_key = 0;
+  for (Duration delay = 0s; delay < 40ms; delay += 1ms, end_key += 1000) {
+    Loader& loader = start_loader();
+    load_rows(loader, make_increments(end_key, end_key + 1000));
+    loader.sender->flush_rows();
+    SimulatedNode& leader = find_leader(0);
+    get_simulation().run_for(delay);
+    leader.get_machine().cut_power();
+    finish_load(loader);
+    check_ok(leader.start_server());
+    get_simulation().run_for(4s);
+  }
+  expect_counts(make_counts(0, end_key, 1));
+  EXPECT_GT(sum_metric("nyala_storage_attached_bytes_total"), 0);
+  EXPECT_EQ(sum_metric("nyala_copy_sent_bytes_total"), 0);
+}
+
+TEST_F(LoadFileTest, keeps_acknowledged_rows_through_a_power_loss_of_all_servers) {
+  start_cluster(make_count_table(2));
+  run_load(make_increments(0, 5000));
+  ASSERT_EQ(count_attached_rows(), 5000);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
+  for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+  expect_counts(make_counts(0, 5000, 1));
+  EXPECT_EQ(sum_metric("nyala_copy_sent_bytes_total"), 0);
+}
+
+TEST_F(LoadFileTest, writes_rows_while_a_member_is_down_or_full) {
+  start_cluster(make_count_table(1));
+  SimulatedNode& follower = find_follower();
+  follower.get_machine().kill_process();
+  run_load(make_increments(0, 1000));
+  check_ok(follower.start_server());
+  get_simulation().run_for(3s);
+  follower.get_machine().set_disk_full(true);
+  run_load(make_increments(1000, 2000));
+  EXPECT_EQ(count_attached_rows(), 0);
+  follower.get_machine().set_disk_full(false);
+  get_simulation().run_for(10s);
+  run_load(make_increments(2000, 3000));
+  EXPECT_EQ(count_attached_rows(), 1000);
+  expect_counts(make_counts(0, 3000, 1));
+}
+
+TEST_F(LoadFileTest, omits_the_rows_of_a_loader_that_has_ended) {
+  start_cluster(make_count_table(1));
+  Loader& ended = start_loader();
+  load_rows(ended, make_increments(0, 1000));
+  Loader& remaining = start_loader();
+  load_rows(remaining, make_increments(500, 1500));
+  get_simulation().run_for(100ms);
+  ended.sender.reset();
+  finish_load(remaining);
+  get_simulation().run_for(1min);
+  expect_counts(make_counts(500, 1500, 1));
+  EXPECT_EQ(count_attached_rows(), 1000);
+}
+
+TEST_F(LoadFileTest, continues_across_a_split_and_a_schema_change) {
+  start_cluster(make_count_table(1));
+  Loader& loader = start_loader(/*max_file_bytes=*/20'000);
+  for (int64_t key = 0; key < 100'000; key += 500) {
+    if (key == 10'000) client_->set_tablet_count("counts", 2, [](auto) {});
+    if (key == 30'000) {
+      pb::TableChange change;
+      change.mutable_add_column()->set_name("added");
+      change.mutable_add_column()->set_is_nullable(true);
+      ByteWriter writer(*change.mutable_add_column()->mutable_type());
+      write_type(writer, {TypeKind::kText});
+      change_table(change);
+    }
+    load_rows(loader, make_increments(key, key + 500));
+    get_simulation().run_for(100ms);
+  }
+  const double attached_count = count_attached_rows();
+  finish_load(loader);
+  EXPECT_GT(loader.context.router.get_division_count(), 0);
+  EXPECT_GT(count_attached_rows(), attached_count);
+  expect_counts(make_counts(0, 100'000, 1));
+}
+
+TEST_F(LoadFileTest, writes_rows_before_cluster_version_7) {
+  cluster_options_.cluster_version = kSupportedVersions.oldest;
+  start_cluster(make_count_table(1));
+  run_load(make_increments(0, 1000));
+  // A client that is wrong about the version.
+  Loader& loader = start_loader();
+  loader.context.environment.get_version_gate().observe_cluster_version(kSupportedVersions.newest);
+  load_rows(loader, make_increments(1000, 2000));
+  finish_load(loader);
+  expect_counts(make_counts(0, 2000, 1));
+  EXPECT_EQ(count_attached_rows(), 0);
+}
+
+}  // namespace
+}  // namespace nyala
