@@ -1,6 +1,7 @@
 #include "gateway/statement_admission.h"
 
 #include <algorithm>
+#include <string_view>
 #include <utility>
 
 #include "gateway/context/backend_context.h"
@@ -12,6 +13,7 @@ extern "C" {
 #include <storage/ipc.h>
 #include <storage/latch.h>
 #include <storage/proc.h>
+#include <tcop/tcopprot.h>
 #include <utils/wait_event.h>
 }
 
@@ -33,6 +35,10 @@ constexpr auto kMaxQueryWait = 200ms;
 /// would admit it. So the excess holds no connection, and the admitted queries wait less.
 constexpr auto kOverloadDuration = 1s;
 constexpr auto kRateWindow = 50ms;
+/// These three are for AdmissionState::RepeatedRejection.
+constexpr int kRepetitionsPerRejection = 4;
+constexpr int kMaxRepetitionCount = 256;
+constexpr auto kRepetitionDuration = 50ms;
 constexpr uint32_t kWaitClassMask = 0xFF00'0000;
 
 AdmissionState& get_state() { return get_shared_state().admission; }
@@ -106,6 +112,25 @@ bool is_rejectable(const Node* query) {
           errhint("Retry after a random delay."));
 }
 
+size_t hash_statement_text() {
+  return std::hash<std::string_view>()(debug_query_string != nullptr ? debug_query_string : "");
+}
+
+void repeat_rejection() {
+  AdmissionState& state = get_state();
+  const Clock::time_point now = Clock::now();
+  if (now > state.rejection_expiry_time.load()) return;
+  const size_t text_hash = hash_statement_text();
+  auto& rejection = state.repeated_rejections[text_hash % state.repeated_rejections.size()];
+  if (rejection.text_hash != text_hash || now > rejection.expiry_time.load() ||
+      rejection.remaining_count <= 0 || rejection.remaining_count-- <= 0) {
+    return;
+  }
+  ereport(ERROR, errcode(ERRCODE_INSUFFICIENT_RESOURCES),
+          errmsg("the cluster is overloaded with queries of this kind"),
+          errhint("Retry after a random delay."));
+}
+
 int64_t measure_releases_per_window(Clock::time_point now) {
   AdmissionState& state = get_state();
   Clock::time_point start_time = state.window_start_time;
@@ -158,12 +183,13 @@ void acquire_statement_slot(const Node* query) {
     return;
   }
   if (state.wait_event == 0) state.wait_event = WaitEventExtensionNew("NyalaAdmission");
-  if (is_queue_full() && is_rejectable(query)) reject_query();
+  const bool may_reject = get_session_context().is_request_rejectable = is_rejectable(query);
+  if (may_reject) repeat_rejection();
+  if (may_reject && is_queue_full()) reject_query();
   const uint64_t ticket = state.next_ticket++;
-  get_session_context().is_request_rejectable = is_rejectable(query);
   if (get_position(ticket) > 0) {
     PG_ENSURE_ERROR_CLEANUP(cancel_wait, 0);
-    wait_for_slot(ticket, is_rejectable(query));
+    wait_for_slot(ticket, may_reject);
     PG_END_ENSURE_ERROR_CLEANUP(cancel_wait, 0);
   }
   // An earlier session with this number may have exited with its slot.
@@ -175,6 +201,20 @@ bool may_reject_reads(const EState* statement) {
   const SessionContext& session = get_session_context();
   return session.is_admitted && session.is_request_rejectable &&
          is_rejectable(reinterpret_cast<const Node*>(statement->es_plannedstmt));
+}
+
+void record_rejected_read() {
+  AdmissionState& state = get_state();
+  const Clock::time_point now = Clock::now();
+  const size_t text_hash = hash_statement_text();
+  auto& rejection = state.repeated_rejections[text_hash % state.repeated_rejections.size()];
+  const bool is_repeated =
+      rejection.text_hash.exchange(text_hash) == text_hash && now <= rejection.expiry_time.load();
+  // A lost update only changes which statement is rejected.
+  rejection.remaining_count =
+      std::min((is_repeated ? rejection.remaining_count.load() : 0) + kRepetitionsPerRejection,
+               kMaxRepetitionCount);
+  rejection.expiry_time = state.rejection_expiry_time = now + kRepetitionDuration;
 }
 
 void release_statement_slot() {

@@ -18,6 +18,18 @@ struct AdmissionState {
   /// A session with a greater ProcNumber needs no slot.
   static constexpr size_t kMaxSessionCount = 16384;
 
+  /// A rejection by the shared client costs its scan thread a third as much as an answer. So the
+  /// next few statements with the same text are rejected before they send anything.
+  struct RepeatedRejection {
+    std::atomic<size_t> text_hash;
+    std::atomic<TimePoint> expiry_time;
+    std::atomic<int> remaining_count;
+  };
+
+  /// Indexed by text_hash, modulo the size.
+  std::array<RepeatedRejection, 256> repeated_rejections;
+  /// The latest of their expiry times.
+  std::atomic<TimePoint> rejection_expiry_time;
   /// For pg_stat_activity.
   std::atomic<uint32_t> wait_event;
   std::atomic<uint64_t> next_ticket;
@@ -43,7 +55,8 @@ struct AdmissionState {
 void acquire_statement_slot(const Node* query);
 /// True if the cluster's overload may fail a read of the running `statement` with SQLSTATE 53000.
 bool may_reject_reads(const EState* statement);
-/// Raises no error.
+/// Call it if such a read has failed so. Neither of these two raises an error.
+void record_rejected_read();
 void release_statement_slot();
 /// A statement whose read waits in the shared client uses no CPU, so another one may run meanwhile.
 /// Any thread may call it, first with true and later with false.

@@ -23,11 +23,16 @@ constexpr std::array kCostLevels = {CostLevel{0s, 100ms, 32}, CostLevel{4ms, 150
                                     CostLevel{Duration::max(), 60ms, 16}};
 constexpr size_t kInitialIndexLimit = 128;
 /// The delay of a view's reads does not include that of the servers.
-constexpr Duration kViewTargetDelay = 200ms;
+constexpr Duration kViewTargetDelay = 100ms;
 /// The limit of a class while its reads wait for other work, such as the build of their view.
 constexpr size_t kBacklogLimit = 32;
 /// A greater run time of a read that ran beside others may be mostly their delay.
 constexpr Duration kMaxContendedCost = 64ms;
+/// A scan of all rows reverts the writes of its delay, which lowers the capacity. So the two delays
+/// above shrink, down to this fraction, with the least cost of a plan below kFullDelayCost. A
+/// greater least cost shows a slow network, whose noise must not count as congestion.
+constexpr double kMinDelayScale = 0.25;
+constexpr Duration kFullDelayCost = 20ms;
 constexpr size_t kMaxShapeCount = 4096;
 constexpr size_t kMinMaxClassCount = 1024;
 
@@ -55,6 +60,7 @@ uint8_t choose_cost_level(uint8_t level, Duration cost) {
 struct ReadAdmission::ReadClass {
   ReadClass(Scheduler& scheduler, const ReadKind& kind, uint8_t cost_level)
       : source_hash(kind.source_hash),
+        path(kind.path),
         limit(get_initial_limit(kind.path, cost_level)),
         target_delay(kind.path == AccessPath::kView ? kViewTargetDelay
                                                     : kCostLevels[cost_level].target_delay),
@@ -65,6 +71,7 @@ struct ReadAdmission::ReadClass {
   size_t get_max_queue_length() const { return limit.get_limit() / 2 + 1; }
 
   const uint64_t source_hash;
+  const AccessPath path;
   ConcurrencyLimit limit;
   const Duration target_delay;
   size_t running_count = 0;
@@ -109,12 +116,14 @@ class ReadAdmission::Permit final : public ReadPermit {
     if (has_backlog_) return;
     const MonotonicTime now = admission_.scheduler_.get_time();
     const Duration run_time = std::max(now - start_time - queue_wait - unrelated_wait, Duration());
-    const Duration cost = admission_.update_cost(*this, run_time);
-    read_class->limit.add_sample({.running_count = running_count,
-                                  .latency = now - start_time,
-                                  .delay = queue_wait + std::max(run_time - cost, Duration()),
-                                  .target_delay = read_class->target_delay + cost / 4},
-                                 read_class->running_count, now);
+    const Shape& shape = admission_.update_shape(*this, run_time);
+    const Duration cost = shape.cost;
+    read_class->limit.add_sample(
+        {.running_count = running_count,
+         .latency = now - start_time,
+         .delay = queue_wait + std::max(run_time - cost, Duration()),
+         .target_delay = shape.scale_delay(read_class->target_delay, read_class->path) + cost / 4},
+        read_class->running_count, now);
   }
   void record_backlog() override {
     has_backlog_ = true;
@@ -269,16 +278,25 @@ void ReadAdmission::finish_wait(Permit& permit) {
   }));
 }
 
-Duration ReadAdmission::update_cost(const Permit& permit, Duration run_time) {
+Duration ReadAdmission::Shape::scale_delay(Duration delay, AccessPath path) const {
+  if (path != AccessPath::kTablets) return delay;
+  const double scale = std::chrono::duration<double>(least_cost) / kFullDelayCost;
+  return duration_cast<Duration>(delay * std::clamp(scale, kMinDelayScale, 1.0));
+}
+
+const ReadAdmission::Shape& ReadAdmission::update_shape(const Permit& permit, Duration run_time) {
   if (shapes_.size() == kMaxShapeCount) shapes_.clear();
-  Shape& shape = shapes_.try_emplace(permit.shape_hash, run_time).first->second;
+  Shape& shape = shapes_.try_emplace(permit.shape_hash, run_time, run_time).first->second;
   // If the cost followed a delay that the limit is to prevent, nothing would count as a delay.
-  const Duration sample = permit.is_uncontended
-                              ? run_time
-                              : std::min(run_time, std::max(shape.cost, kMaxContendedCost));
-  shape.cost += (sample - shape.cost) / 8;
+  const auto add_sample = [&](Duration& mean, Duration max_contended_cost) {
+    const Duration max_sample =
+        permit.is_uncontended ? run_time : std::max(mean, max_contended_cost);
+    mean += (std::min(run_time, max_sample) - mean) / 8;
+  };
+  add_sample(shape.least_cost, {});
+  add_sample(shape.cost, shape.scale_delay(kMaxContendedCost, permit.read_class->path));
   shape.cost_level = choose_cost_level(shape.cost_level, shape.cost);
-  return shape.cost;
+  return shape;
 }
 
 }  // namespace nyala::client_internal

@@ -23,7 +23,7 @@ class ReadAdmission {
   /// A backlog is an overload once it has not shrunk for the time that belongs to the number of
   /// waiting reads. A smaller pool of connections only slows down.
   static constexpr size_t kLargeBacklogCount = 128;
-  static constexpr Duration kLargeBacklogTime = std::chrono::milliseconds(200);
+  static constexpr Duration kLargeBacklogTime = std::chrono::milliseconds(150);
   static constexpr size_t kSmallBacklogCount = 32;
   static constexpr Duration kSmallBacklogTime = std::chrono::seconds(3);
   /// An overload lasts this long after its last rejection.
@@ -45,8 +45,11 @@ class ReadAdmission {
   class Permit;
   struct ReadClass;
   struct Shape {
-    /// The run time of a read that others do not delay.
+    Duration scale_delay(Duration delay, AccessPath path) const;
+
+    /// The run time of a read that others do not delay much, and of one that they do not delay.
     Duration cost{};
+    Duration least_cost{};
     uint8_t cost_level = 0;
   };
   using PermitList = std::list<Permit*>;
@@ -60,8 +63,7 @@ class ReadAdmission {
   void reject_excess(ReadClass& read_class, MonotonicTime now);
   /// Moves a waiting permit to ready_permits_.
   void finish_wait(Permit& permit);
-  /// Returns the cost of the permit's shape after this sample.
-  Duration update_cost(const Permit& permit, Duration run_time);
+  const Shape& update_shape(const Permit& permit, Duration run_time);
 
   Scheduler& scheduler_;
   absl::flat_hash_map<uint64_t, Shape> shapes_;

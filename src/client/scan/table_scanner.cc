@@ -277,6 +277,7 @@ bool TableScanner::read_view() {
         handle_view_result(std::move(result), start_time);
       });
   view_token_ = std::move(lookup.token);
+  if (lookup.waits_for_build) permit_->record_backlog();
   if (!lookup.is_waiting) permit_.reset();
   return is_preparing_ = lookup.is_waiting;
 }
@@ -293,7 +294,7 @@ void TableScanner::handle_view_result(std::optional<ViewResult> result, Monotoni
   // The round may have begun later than the scan, and the view has worked after it.
   const Duration view_wait = std::max(wait - timing_.get_total_time(), Duration());
   timing_.queue_wait += view_wait;
-  permit_->record_success(view_wait, wait - view_wait);
+  permit_->record_success({}, wait - view_wait);
   metadata_.add_metadata(result->metadata);
   finish_scan(std::move(result->rows));
 }

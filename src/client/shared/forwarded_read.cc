@@ -1,5 +1,6 @@
 #include "client/shared/forwarded_read.h"
 
+#include "client/admission/plan_shape.h"
 #include "client/context.h"
 #include "client/shared/shared_protocol.h"
 #include "exec/plan/index_filter.h"
@@ -11,6 +12,9 @@ namespace {
 /// From this many servers on, sharing the packets of a feed's rounds saves lookups more CPU time
 /// than their own work takes from the thread of that feed.
 constexpr size_t kMinServerCountOfSharedRounds = 16;
+/// Each coordinator with views of a table has a feed of its own, whose rounds cost the servers in
+/// proportion to the tablets. This limits the tablets of a table's feeds together.
+constexpr size_t kMaxFeedTabletCount = 1024;
 
 Result<ColumnBatch> decode_rows(const SharedBytes& encoded) {
   if (encoded.get_size() == 0) return ColumnBatch{};
@@ -47,9 +51,12 @@ RpcClient& CoordinatorPool::choose_coordinator(const Table& table, const ScanPla
       (plan.is_aggregation || !plan.sort_keys.empty() ||
        (std::min(server_count, table.tablets.size()) >= kMinServerCountOfSharedRounds &&
         exec::has_index_filter(plan.filter, table.schema)));
-  // The other scans avoid that coordinator, which is the busiest.
-  const size_t offset =
-      shares_rounds || links_.size() == 1 ? 0 : 1 + random_number_ % (links_.size() - 1);
+  const size_t feed_count = std::max<size_t>(
+      std::min(links_.size() / 2, kMaxFeedTabletCount / (table.tablets.size() + 1)), 1);
+  // The other scans avoid those coordinators, which are the busiest.
+  const size_t offset = shares_rounds || links_.size() == 1
+                            ? hash_shape(0, plan) % feed_count
+                            : feed_count + random_number_ % (links_.size() - feed_count);
   return links_[(table.id.value + offset) % links_.size()].rpc_client;
 }
 

@@ -3,7 +3,6 @@
 #include <absl/strings/strip.h>
 
 #include "client/context.h"
-#include "client/scan/partial_result_merger.h"
 #include "client/scan/table_scanner.h"
 #include "common/limits.h"
 #include "exec/plan/plan_codec.h"
@@ -13,6 +12,8 @@ namespace {
 
 /// The encoding of larger rows may exceed kMaxMessageBytes.
 constexpr size_t kMaxRowBytes = kMaxMessageBytes / 2;
+/// Encoding more takes the event loop longer than handing it to the executor.
+constexpr size_t kMaxInlineRowBytes = 48 << 10;
 /// These two are for ScanCoordinator::has_many_unused_tables.
 constexpr size_t kTableCountPerCheck = 512;
 constexpr Duration kMinUnusedDuration = std::chrono::minutes(10);
@@ -40,6 +41,7 @@ ScanOptions make_scan_options(const ForwardedScanRequest& request) {
 SharedBytes encode_response(ForwardedScanResponse response, const ColumnBatch& rows) {
   if (rows.row_count > 0) {
     std::string encoded;
+    encoded.reserve(get_size_bytes(rows));
     ByteWriter writer(encoded);
     write_column_batch(writer, rows);
     response.rows = SharedBytes(std::move(encoded));
@@ -145,7 +147,7 @@ void ScanCoordinator::finish_scan(ScanIterator position, std::optional<Error> er
 void ScanCoordinator::send_rows(CallHandle call, ForwardedScanResponse response, ColumnBatch rows) {
   Environment& environment = get_context().environment;
   const uint64_t cluster_id = *get_context().options.cluster_pin;
-  if (get_size_bytes(rows) <= kMaxInlineResultBytes)
+  if (get_size_bytes(rows) <= kMaxInlineRowBytes)
     return call->send_response(encode_response(std::move(response), rows), cluster_id);
   environment.get_executor().submit_task(
       TaskPriority::kShortScan, [&loop = environment.get_loop(), call = std::move(call), cluster_id,

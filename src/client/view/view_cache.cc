@@ -339,7 +339,7 @@ ViewCache::Lookup ViewCache::look_up_view(const Scan& scan, ViewCallback on_resu
   read->plan = std::move(plan);
   if (scan.snapshot) read->snapshot = *scan.snapshot->issued;
   entry->driver->add_read(std::move(read));
-  return {.is_waiting = true, .token = callback};
+  return {.is_waiting = true, .waits_for_build = entry->is_new, .token = callback};
 }
 
 ViewCache::PlanStatistics& ViewCache::get_statistics(const Scan& scan, const exec::ViewPlan& plan) {

@@ -33,6 +33,7 @@ class ViewCache {
   struct Lookup {
     /// If true, the callback will run, and never inside find_view.
     bool is_waiting = false;
+    bool waits_for_build = false;
     /// The scan must keep it for as long as it waits or reads the tablets.
     std::shared_ptr<void> token;
   };

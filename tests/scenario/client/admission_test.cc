@@ -245,6 +245,23 @@ TEST_F(AdmissionTest, rejects_the_scans_past_the_capacity_of_their_view) {
   EXPECT_LT(scans.max_latency, 1s);
 }
 
+TEST_F(AdmissionTest, rejects_the_scans_that_pile_up_during_the_build_of_their_view) {
+  set_task_times(8ms);
+  SimulatedMachine& machine = get_simulation().get_machine("client");
+  machine.set_executor_delay(2s);
+  Load& scans = add_scans(1000, make_aggregation(/*allows_cache=*/true), 2);
+  run_loads(1500ms);
+  EXPECT_GT(scans.rejected_count, 1000);
+  EXPECT_LT(scans.running_count, 64);
+  machine.set_executor_delay(0s);
+  set_task_times(0s);
+  run_loads(kSettlingTime);
+  reset_outcomes(scans);
+  run_loads(1s);
+  finish_loads();
+  EXPECT_EQ(scans.rejected_count, 0);
+}
+
 TEST_F(AdmissionTest, limits_the_row_streams_of_all_clients_of_a_shared_client_together) {
   set_task_times(2ms);
   const double capacity = measure_capacity(add_scans(0, make_plan(), kRowCount));

@@ -1,4 +1,4 @@
-"""A gateway runs at most nyala.max_active_statements new statements at a time."""
+"""The slots of nyala.max_active_statements, and the rejection of reads under overload."""
 
 import threading
 import time
@@ -93,6 +93,46 @@ def test_a_read_is_rejected_where_other_statements_wait(limited_cluster):
             future.result()
         assert session.execute("SELECT count(*) FROM events").fetchone() == (1,)
     check_statements_take_turns(limited_cluster)
+
+
+def test_an_overloaded_server_rejects_only_the_reads_that_overload_it(create_cluster):
+    cluster = create_cluster("--tserver-flag=--threads=1", masters=1, tservers=1)
+    slow_query = "SELECT count(*) FROM events WHERE note LIKE '%x%y%z%'"
+    is_stopped = threading.Event()
+    messages = set()
+
+    def repeat_slow_query():
+        with cluster.open_connection(options="-c nyala.scan_cache=off") as session:
+            while not is_stopped.is_set():
+                try:
+                    assert session.execute(slow_query).fetchone() == (0,)
+                except psycopg.errors.InsufficientResources as error:
+                    messages.add(str(error))
+
+    def has_both_rejections():
+        assert session.execute("SELECT id FROM events WHERE id = 7").fetchone() == (7,)
+        time.sleep(0.05)
+        return all(
+            any(text in message for message in list(messages))
+            for text in ["with reads of this kind", "with queries of this kind"]
+        )
+
+    with cluster.open_connection() as session, ThreadPoolExecutor(64) as pool:
+        session.execute("CREATE TABLE events (id int PRIMARY KEY, note text)")
+        session.execute(
+            "INSERT INTO events SELECT i, repeat('xy', 50) || i FROM generate_series(1, 300000) i"
+        )
+        futures = [pool.submit(repeat_slow_query) for _ in range(64)]
+        try:
+            wait_until(has_both_rejections)
+            session.execute("SET nyala.scan_cache = off")
+            with session.transaction():
+                assert session.execute(slow_query).fetchone() == (0,)
+        finally:
+            is_stopped.set()
+        for future in futures:
+            future.result()
+        assert session.execute(slow_query).fetchone() == (0,)
 
 
 @pytest.mark.parametrize("query", ["SELECT count(*) FROM events", "SELECT id FROM events"])

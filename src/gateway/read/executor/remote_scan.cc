@@ -196,6 +196,7 @@ Result<std::optional<ColumnBatch>> RemoteScan::receive_batch() {
     adopt_scan_timestamp(node_.ss.ps.state, scanner_->get_timestamp());
     report_read(scanner_->get_timestamp());
   }
+  if (!batch && batch.error().code == ErrorCode::kResourceExhausted) record_rejected_read();
   if (!batch && batch.error().code == ErrorCode::kSnapshotTooOld) {
     const std::string cause = explain_expired_snapshot(node_.ss.ps.state);
     if (!cause.empty()) batch.error().message += ": " + cause;
