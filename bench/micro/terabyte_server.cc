@@ -15,7 +15,8 @@ constexpr size_t kMemoryBytesPerBlock = 2500;
 constexpr size_t kBufferBytesPerBlock = 750;
 constexpr size_t kUnflushedBytesPerBlock = 70;
 
-constexpr size_t kRowsPerTablet = 4'000'000;
+constexpr size_t kRowCount = 16'000'000;
+constexpr size_t kBlockCount = kRowCount / kPreferredBlockRows;
 constexpr size_t kBatchRowCount = 128;
 /// At 12,500 updates a second, each block of that server gets one in this time.
 constexpr Duration kTimePerUpdateOfBlock = std::chrono::seconds(300);
@@ -24,22 +25,21 @@ constexpr Duration kTimePerUpdateOfBlock = std::chrono::seconds(300);
 class ScatteredUpdates {
  public:
   explicit ScatteredUpdates(size_t tablet_count)
-      : row_count(tablet_count * kRowsPerTablet),
-        server({tablet_count, kRowsPerTablet, kBatchRowCount},
-               {.block_cache_bytes = block_count * kMemoryBytesPerBlock}) {
+      : server({tablet_count, kRowCount / tablet_count, kBatchRowCount},
+               {.block_cache_bytes = kBlockCount * kMemoryBytesPerBlock}) {
     std::vector<std::string_view> names;
     for (const size_t index : get_written_columns(server.dataset, workload::EventKind::kTelemetry))
       names.push_back(workload::get_shipment_columns()[index].name);
     names.append_range(std::array<std::string_view, 3>{"created_at", "region", "weight_kg"});
     server.prepare_columns(names);
-    server.context->set_dirty_page_limit(block_count * kBufferBytesPerBlock / 2);
+    server.context->set_dirty_page_limit(kBlockCount * kBufferBytesPerBlock / 2);
   }
 
   /// Returns the figures per update, with `prefix` before their names.
   benchmark::UserCounters run_updates(const std::string& prefix, size_t updates_per_block,
                                       bool evicts_page_cache) {
     constexpr size_t kBatchesPerEviction = 8;
-    const size_t batch_count = updates_per_block * block_count / kBatchRowCount;
+    const size_t batch_count = updates_per_block * kBlockCount / kBatchRowCount;
     std::map<std::string, double> increases;
     for (const char* name :
          {"file_reads", "directory_loads", "flush_bytes", "run_bytes", "flush_undo_bytes"}) {
@@ -54,7 +54,7 @@ class ScatteredUpdates {
         logged_bytes += static_cast<double>(entries[index].size());
       }
       server.now = add_duration(
-          server.now, kTimePerUpdateOfBlock * kBatchRowCount / static_cast<int64_t>(block_count));
+          server.now, kTimePerUpdateOfBlock * kBatchRowCount / static_cast<int64_t>(kBlockCount));
       apply_time += server.apply_entries(entries);
       flush_time += measure_nanoseconds([&] { run_due_flushes(); });
     }
@@ -75,7 +75,7 @@ class ScatteredUpdates {
     for (const auto& store : server.stores) {
       if (store->get_status().cleanup_score >= 1) check_ok(store->begin_flush({})->run_flush());
     }
-    return time / static_cast<double>(row_count);
+    return time / kRowCount;
   }
 
   /// Compares the version of every row with that of its last update.
@@ -84,22 +84,20 @@ class ScatteredUpdates {
         {.projections = {server.make_column("shipment_id"), server.make_column("event_seq")}},
         server.schema));
     const ColumnBatch rows = server.execute_plan(plan, server.now).take_rows();
-    NYALA_CHECK(rows.row_count == row_count, "row_count={}", rows.row_count);
+    NYALA_CHECK(rows.row_count == kRowCount, "row_count={}", rows.row_count);
     for (size_t row = 0; row < rows.row_count; ++row) {
       const int64_t id = rows.columns[0].get_int64(row);
       NYALA_CHECK(rows.columns[1].get_int64(row) == versions_[id], "shipment_id={}", id);
     }
   }
 
-  const size_t row_count;
-  const size_t block_count = row_count / kPreferredBlockRows;
   ShipmentStores server;
 
  private:
   std::vector<workload::Event> draw_events() {
     std::vector<workload::Event> events(kBatchRowCount);
     for (workload::Event& event : events) {
-      event = {.shipment_id = static_cast<uint32_t>(server.random.draw_below(row_count)),
+      event = {.shipment_id = static_cast<uint32_t>(server.random.draw_below(kRowCount)),
                .version = ++last_version_,
                .kind = workload::EventKind::kTelemetry};
       versions_[event.shipment_id] = event.version;
@@ -109,18 +107,18 @@ class ScatteredUpdates {
 
   void run_due_flushes() {
     const auto get_buffer_bytes = [&] { return server.context->get_memory_usage().buffer_bytes; };
-    while (get_buffer_bytes() >= block_count * kBufferBytesPerBlock ||
+    while (get_buffer_bytes() >= kBlockCount * kBufferBytesPerBlock ||
            std::ranges::fold_left(unflushed_bytes_, size_t{0}, std::plus()) >=
-               block_count * kUnflushedBytesPerBlock) {
+               kBlockCount * kUnflushedBytesPerBlock) {
       const auto largest = std::ranges::max_element(unflushed_bytes_);
       check_ok(server.stores[largest - unflushed_bytes_.begin()]->begin_flush({})->run_flush());
       *largest = 0;
     }
-    server.context->set_block_cache_limit(block_count * kMemoryBytesPerBlock - get_buffer_bytes());
+    server.context->set_block_cache_limit(kBlockCount * kMemoryBytesPerBlock - get_buffer_bytes());
   }
 
   std::vector<size_t> unflushed_bytes_ = std::vector<size_t>(server.stores.size());
-  std::vector<uint32_t> versions_ = std::vector<uint32_t>(row_count);
+  std::vector<uint32_t> versions_ = std::vector<uint32_t>(kRowCount);
   uint32_t last_version_ = 0;
 };
 
@@ -146,7 +144,7 @@ void update_scattered_rows(benchmark::State& state) {
 }
 
 // The arguments are the number of tablets and of updates per block.
-BENCHMARK(update_scattered_rows)->Args({4, 40})->Args({4, 400})->Args({2, 2000})->Iterations(1);
+BENCHMARK(update_scattered_rows)->Args({4, 40})->Args({4, 400})->Args({1, 1200})->Iterations(1);
 
 }  // namespace
 }  // namespace nyala

@@ -18,6 +18,8 @@ constexpr size_t kMaxRecordBytesPerBlock = 64 << 10;
 constexpr size_t kMergeRatio = 5;
 /// Beyond this, the later half of the runs is merged whatever their sizes.
 constexpr size_t kMaxRunCount = 20;
+/// The strings of a block with long rows have at least this size.
+constexpr int64_t kMinLongRowBlockBytes = 1 << 20;
 /// A flush holds the directory and the page list of each block that it folds until it ends.
 constexpr size_t kFoldBytesPerBlock = 3 << 10;
 
@@ -73,10 +75,21 @@ bool RunFlusher::is_fold_due(const Rowset& rowset, size_t unsaved_count) {
   return true;
 }
 
-bool RunFlusher::capture_writes(const Rowset& rowset) {
+bool RunFlusher::may_have_deleted_long_rows(Rowset& rowset) const {
+  if (rowset.get_stored()->shape.max_block_string_bytes < kMinLongRowBlockBytes) return false;
+  const BlockRange blocks{.end_block = static_cast<uint32_t>(rowset.get_block_count())};
+  const ColumnInfo& flags = target_.layout.get_deleted_column();
+  return rowset.statistics.summarize_column(blocks, flags).updated_at >
+         rowset.get_stored()->get_column_summary(flags.id, {}).updated_at;
+}
+
+bool RunFlusher::capture_writes(Rowset& rowset) {
   captured_.clear();
   const StoredRowset* stored = rowset.get_stored().get();
-  if (stored == nullptr || stored->has_open_block || rowset.has_unsaved_blocks()) return false;
+  if (stored == nullptr || stored->has_open_block || rowset.has_unsaved_blocks() ||
+      may_have_deleted_long_rows(rowset)) {
+    return false;
+  }
   // A process that has just started may not know yet that the feature is enabled.
   if (!rowset.has_runs() &&
       !state_.context.environment.get_version_gate().is_feature_enabled(kWriteRunFeature)) {

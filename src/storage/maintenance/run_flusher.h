@@ -23,7 +23,7 @@ class RunFlusher {
   /// Returns false if the flush should fold the rowset: apply all its deferred writes, saved or
   /// not, to its pages. Otherwise those writes are all that has changed up to the flush's
   /// timestamp, and write_run must follow.
-  bool capture_writes(const Rowset& rowset);
+  bool capture_writes(Rowset& rowset);
 
   /// Adds the runs of `previous` and the captured writes to the summary in `flushed.entry`. Sets
   /// FlushedRowset::runs and FlushedIndex::changed_blocks.
@@ -42,6 +42,8 @@ class RunFlusher {
     std::string records;
   };
 
+  /// Returns true if a few deleted rows could be worth a merge, which only a fold finds out.
+  bool may_have_deleted_long_rows(Rowset& rowset) const;
   /// `unsaved_count` includes the records after the flush's timestamp.
   bool is_fold_due(const Rowset& rowset, size_t unsaved_count);
   /// Returns how many leading `runs` stay, while the others are merged with the new records.

@@ -16,6 +16,7 @@ using enum OperationKind;
 constexpr const char* kDirectory = "/data/tablet";
 constexpr ColumnId kKeyColumn{1};
 constexpr ColumnId kVersionColumn{2};
+constexpr ColumnId kTextColumn{3};
 constexpr int64_t kBlockRowCount = 1024;
 constexpr int64_t kRowsetRowCount = 16 * kBlockRowCount;
 constexpr int64_t kRowCount = 2 * kRowsetRowCount;
@@ -68,6 +69,17 @@ class RunFlusherTest : public ::testing::Test {
     std::vector<RowOutcome> outcomes;
     check_ok(store_->apply_operations(now_, encode_batch(batch), outcomes));
     EXPECT_EQ(model_.apply_batch(now_, batch), outcomes);
+  }
+  void add_text_column() {
+    model_.schema.columns.push_back({kTextColumn, "text", {TypeKind::kText}});
+    store_->alter_schema(model_.schema);
+  }
+  void write_text(int64_t key, std::string_view text) {
+    WriteBatch batch{{.kind = kUpdate, .assignments = {{kTextColumn}}},
+                     {1, {Column({TypeKind::kInt64}), Column({TypeKind::kText})}}};
+    batch.rows.columns[0].append_int64(key);
+    batch.rows.columns[1].append_bytes(text);
+    write_batch(batch);
   }
   void update_each_block(int64_t row) {
     write_rows(kUpdate, make_keys(row, kBlockCount, kBlockRowCount));
@@ -193,17 +205,24 @@ TEST_F(RunFlusherTest, fold_waits_for_free_disk_space) {
   EXPECT_LT(store_->get_status().cleanup_score, 1);
 }
 
+TEST_F(RunFlusherTest, deletion_of_a_few_long_rows_makes_a_merge_due) {
+  add_text_column();
+  std::string text(2 << 20, ' ');
+  for (char& letter : text) letter = static_cast<char>('a' + random_.draw_below(26));
+  for (int64_t block = 0; block < 6; ++block) write_text(block * kBlockRowCount, text);
+  flush_store();
+  evict_cache();
+  write_rows(kDelete, make_keys(0, 6, kBlockRowCount));
+  evict_cache();
+  flush_store();
+  EXPECT_GE(store_->get_status().compaction_score, 1);
+}
+
 TEST_F(RunFlusherTest, long_strings_are_folded_early_however_well_they_compress) {
-  constexpr ColumnId kTextColumn{3};
-  model_.schema.columns.push_back({kTextColumn, "text", {TypeKind::kText}});
-  store_->alter_schema(model_.schema);
+  add_text_column();
   for (int64_t key = 0; key == 0 || !read_runs().empty(); ++key) {
     ASSERT_LT(key, 40);
-    WriteBatch batch{{.kind = kUpdate, .assignments = {{kTextColumn}}},
-                     {1, {Column({TypeKind::kInt64}), Column({TypeKind::kText})}}};
-    batch.rows.columns[0].append_int64(key);
-    batch.rows.columns[1].append_bytes(std::string(32 << 10, 'a'));
-    write_batch(batch);
+    write_text(key, std::string(32 << 10, 'a'));
     flush_store();
   }
   expect_model_contents();
