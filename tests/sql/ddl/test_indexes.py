@@ -254,9 +254,12 @@ def test_index_statements_have_the_errors_of_postgresql(session):
 def test_repeated_queries_by_frequent_values_use_exact_clustered_copies(parcels):
     parcels.change_both_tables("UPDATE parcels SET serial = id % 500")
     parcels.change_both_tables("CREATE INDEX ON parcels (serial)")
+    # A variance and a list of values keep the gateway's views from answering them.
     queries = [
-        "SELECT id % 3, count(*), sum(amount) FROM parcels WHERE serial = {} GROUP BY 1 ORDER BY 1",
-        "SELECT code, label FROM parcels WHERE serial = {} AND id > 99 ORDER BY amount, id LIMIT 9",
+        "SELECT id % 3, count(*), sum(amount), round(var_pop(serial::float8)) FROM parcels "
+        "WHERE serial = {} GROUP BY 1 ORDER BY 1",
+        "SELECT code, label FROM parcels WHERE serial IN ({}, -1) AND id > 99 "
+        "ORDER BY amount, id LIMIT 9",
     ]
     for value in range(70):
         parcels.change_both_tables(
