@@ -36,6 +36,9 @@ constexpr uint32_t kMaxTokenCount = 3 * kTokensPerBuild;
 constexpr uint32_t kPenaltyScanCount = 4096;
 /// An index makes a scan much cheaper than a build, so its plan must repeat this much more.
 constexpr uint32_t kIndexedScanFactor = 64;
+/// Such a scan counts this many times if it follows another this soon, since more are then certain.
+constexpr uint32_t kRapidScanWeight = 16;
+constexpr Duration kRapidScanInterval = 5ms;
 
 /// A scan costs about as much for each tablet as for this many rows.
 constexpr uint64_t kRowsPerTablet = 512;
@@ -59,11 +62,18 @@ uint64_t measure_distance(int64_t left, int64_t right) {
 struct ViewCache::PlanStatistics {
   void add_tokens(uint32_t count) { token_count = std::min(token_count + count, kMaxTokenCount); }
 
+  /// Returns the new warm_up_scan_count.
+  uint32_t count_warm_up_scan(MonotonicTime now) {
+    const bool is_rapid = now - std::exchange(last_warm_up_time, now) < kRapidScanInterval;
+    return warm_up_scan_count += is_rapid ? kRapidScanWeight : 1;
+  }
+
   uint64_t key_hash = 0;
   uint32_t token_count = 0;
   uint32_t penalty_scan_count = 0;
   /// The scans that precede the first token.
   uint32_t warm_up_scan_count = 0;
+  MonotonicTime last_warm_up_time;
   /// Of the scans without a view.
   BoundForecast forecast;
 };
@@ -324,7 +334,8 @@ ViewCache::Lookup ViewCache::look_up_view(const Scan& scan, ViewCallback on_resu
       .observe_scan(*plan, context_.scheduler.get_time());
   if (entry == nullptr) {
     if (uses_index && scan.plan.is_aggregation && options_.min_row_count != 0 &&
-        ++statistics->warm_up_scan_count < kIndexedScanFactor * options_.first_build_scan) {
+        statistics->count_warm_up_scan(context_.scheduler.get_time()) <
+            kIndexedScanFactor * options_.first_build_scan) {
       return {};
     }
     if (!admit_plan(*statistics, *plan)) return {};

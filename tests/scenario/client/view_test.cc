@@ -360,6 +360,20 @@ TEST_F(ViewTest, loads_the_first_rows_of_a_new_value_during_the_round_of_its_sca
   EXPECT_EQ(get_hit_count(), 2);
 }
 
+TEST_F(ViewTest, builds_the_view_of_an_indexed_aggregate_early_only_at_a_high_rate) {
+  client_options_.views.min_row_count = 100;
+  CreateTable definition = make_count_table(8);
+  definition.schema.columns[1].is_indexed = true;
+  start_filled_cluster(std::move(definition));
+  ScanPlan plan = make_totals_plan();
+  plan.filter = make_comparison(kEqual, get_column(kCountColumn), int64_t{1});
+  for (int count = 0; count < 30; ++count, get_simulation().run_for(20ms))
+    run_burst(plan, 1, {1000, 1000});
+  EXPECT_EQ(get_build_count(), 0);
+  run_burst(plan, 30, {1000, 1000});
+  EXPECT_EQ(get_build_count(), 1);
+}
+
 TEST_F(ViewTest, shares_the_fetch_of_a_round_with_lookups) {
   CreateTable definition = make_count_table(8);
   definition.schema.columns[1].is_indexed = true;
