@@ -1,8 +1,7 @@
 # A partition is still a view for pg_restore and the parser
 
-A dump stores a [partition](../../design/partition-of.md)'s rows as data of its table. So `pg_restore --data-only --table` of a partition restores no row,
-and `--exclude-table-data` of one excludes none. Neither sends a statement that a gateway could reject. The rows stay in the dump.
-Without `--data-only`, [the restore fails](../fixed/partitions/restore-of-partition-has-no-rows.md).
+A dump stores a [partition](../../design/partition-of.md)'s rows as data of its table. So `pg_restore --table` of a partition fails,
+[also with `--data-only`](../fixed/partitions/data-only-restore-has-no-rows.md), and `--exclude-table-data` of one excludes no row.
 
 `pg_dump --table PARTITION --section=pre-data` gives 0A000, because it sends the same queries as a dump with data. `--schema-only` works.
 
@@ -15,7 +14,7 @@ An entry has one name, and a worker of `--jobs` sends the same statements as a r
 |---|---|
 | The partition's entry, as in PostgreSQL | `pg_dump --table` and `pg_restore --table` of the table would silently lose the rows that they have in 0.5.0. A dump without rows is worse than a restore that can be repeated |
 | Both entries | Every dump doubles. A whole restore loads both at once, in two sessions, into a table that has no key yet, so each row would need an identity that `COPY` and `--inserts` do not carry |
-| The table's entry, and the partition's is a marker that fails | It would also fail in every whole restore with `--jobs` |
+| The table's entry, and the partition's is a marker that fails | As table data, it would also fail in every whole restore with `--jobs`. As the value of a sequence it comes last, and that was built |
 
 ## Other differences
 
@@ -25,6 +24,4 @@ An upsert that moves a row to another partition succeeds, where PostgreSQL rejec
 
 A fix needs partitions that are tables in the catalog, behind a cluster version. It was not attempted.
 
-**Test.** `tests/known_bugs/test_partition_is_a_view.py`, an expected failure.
-
-`tests/known_bugs/test_pre_data_dump_of_partition.py` has the 0A000.
+**Test.** `tests/known_bugs/test_pre_data_dump_of_partition.py` has the 0A000.

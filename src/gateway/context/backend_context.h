@@ -27,6 +27,7 @@ struct CatalogInvalidations;
 struct ClientReplies;
 struct CurrentSequenceValues;
 struct CustomPlanHistory;
+struct DumpedPartitions;
 struct EntryReplay;
 struct HeldReplies;
 struct InstalledErrorFilter;
@@ -64,6 +65,7 @@ struct TransactionContext {
   ModuleState<BorrowedSnapshots> borrowed_snapshots;        // transaction/borrowed_snapshots.cc
   ModuleState<TransactionReads> reads;                      // transaction/table_reads.cc
   ModuleState<PipelinedWrites> pipelined_writes;            // write/pipeline/pipelined_writes.cc
+  ModuleState<DumpedPartitions> dumped_partitions;  // catalog/partition_markers.cc
   ModuleState<TransactionDdl> ddl;                          // ddl/ddl_transaction.cc
   ModuleState<SequenceChanges> sequence_changes;            // sequence/sequence_changes.cc
   ModuleState<UncommittedSequences> sequences;              // sequence/sequence_values.cc

@@ -2,6 +2,7 @@
 #include "gateway/catalog/function_privileges.h"
 #include "gateway/catalog/partition_access.h"
 #include "gateway/catalog/partition_dump.h"
+#include "gateway/catalog/partition_markers.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/changes/change_dependencies.h"
@@ -69,6 +70,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
   return run_steps<
       // The earlier statements of a pipeline precede every step.
       resolve_before_planning,
+      // The first needs the text of pg_dump's query, and the second replaces that query.
+      check_dump_query, plan_partition_markers, record_restored_insert,
       // Before any step evaluates an expression.
       check_name_assignments, repair_query, plan_with_policy_clock,
       // The other planner hooks read their options from the context.
@@ -81,8 +84,8 @@ PlannedStmt* dispatch_planner(Query* query, const char* query_string, int cursor
       check_planning_reads, adjust_generic_cost,
       // It adds subqueries, which the later steps must see.
       plan_view_conflicts,
-      // Later steps use the privileges and policies that these select.
-      check_dump_query, plan_partition_access,
+      // Later steps use the privileges and policies that it selects.
+      plan_partition_access,
       // It needs the final policies.
       mark_leaky_expressions,
       // Turns a write into a query for its source rows.

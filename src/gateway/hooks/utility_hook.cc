@@ -1,6 +1,7 @@
 // The hook for every statement other than SELECT, INSERT, UPDATE and DELETE.
 #include "gateway/catalog/catalog_check.h"
 #include "gateway/catalog/catalog_use.h"
+#include "gateway/catalog/partition_markers.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/ddl/statement/ddl_statement.h"
@@ -50,6 +51,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       resolve_before_utility,
       // The replay of DDL can cancel any later step, including a commit and the wait for a retry.
       convert_replay_conflict,
+      // Before the wait for other DDL.
+      record_restored_copy,
       // For the retry of an enclosing statement.
       record_session_changes,
       // The remaining steps run once for each attempt.

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "gateway/catalog/internal_objects.h"
+#include "gateway/catalog/partition_markers.h"
 #include "gateway/catalog/relation_table.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
@@ -280,6 +281,7 @@ Datum nyala_setval(PG_FUNCTION_ARGS) {
     ereport(ERROR, errcode(ERRCODE_UNDEFINED_TABLE),
             errmsg("relation with OID %u does not exist", sequence_id));
   }
+  if (check_partition_marker(sequence_id, value)) PG_RETURN_INT64(value);
   if (!is_permanent_sequence(sequence_id)) {
     record_temporary_change(sequence_id);
     SavedSequenceValues* saved = find_saved_values();

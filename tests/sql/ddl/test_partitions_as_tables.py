@@ -258,7 +258,7 @@ def test_restore_of_a_partition_alone_fails(cluster, session, schema_name, tmp_p
     run_program(*command, "--clean", "--if-exists", "--table=events", "--table=late")
     assert try_statement(session, "SELECT count(*) FROM late") == [(2,)]
     session.execute("DROP VIEW late")
-    run_program(*command, "--table=late")
+    run_program(*command, "--table=late", "--schema-only")
     assert try_statement(session, "SELECT count(*) FROM late") == [(2,)]
 
 

@@ -7,7 +7,7 @@
 **Cause.** A dump stores a partition's rows as data of its table, and the partition as a view.
 
 **Fix.** Under the settings of a dump, creating a partition gives 0A000 if the session has not tried to create its table, and has either dropped the partition or finds no range for it.
-[`--data-only` remains open](../../open/partition-is-a-view.md), and that file says why the rows cannot be restored.
+[`--data-only` was fixed later](data-only-restore-has-no-rows.md), and [the open bug](../../open/partition-is-a-view.md) says why the rows cannot be restored.
 
 **Cost.** After such a failure with `--clean`, the range has its rows but no name, until the statement runs in another session. That also affects `--clean --schema-only` of a partition alone.
 
