@@ -36,6 +36,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Hedging early, and followers that are ready](design/early-hedging.md)
 - [Lookups in encoded pages](design/encoded-lookups.md)
 - [Several writes at one timestamp](design/equal-timestamps.md)
+- [Recovery of the masters as one explicit step](design/explicit-recovery.md)
 - [Where a failover spends its time](design/failover-stalls.md)
 - [One fence record, and the life of the timestamp tablet](design/fence-record.md)
 - [Timestamp fetches beside a slow voter](design/fetch-latency.md)
@@ -209,8 +210,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [Limits of table locks between gateways (open)](bugs/open/limits-of-table-locks.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
-- [A table serves without a missed range on unknown servers](bugs/open/missed-range-on-unknown-servers.md)
-- [Missed tablets that lose their majority cannot be recovered](bugs/open/missed-tablets-without-majority.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
 - [A write through a dropped view stays in the former column after a partial backfill (open)](bugs/open/partial-backfill-hides-write.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)

@@ -1,4 +1,4 @@
-// nyala status, nyala tables, nyala server ..., nyala master remove, nyala recover
+// nyala status, nyala tables, nyala server ..., nyala master remove
 #include <fmt/ranges.h>
 
 #include <CLI/CLI.hpp>
@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/master_connection.h"
 #include "cli/polling.h"
+#include "cli/recover_command.h"
 #include "cli/trust_disk_command.h"
 #include "cli/upgrade_command.h"
 #include "protocol/catalog_read_methods.h"
@@ -28,7 +29,6 @@ struct AdminArguments {
   bool prints_json = false;
   bool skips_wait = false;
   bool accepts_data_loss = false;
-  bool accepts_resends = false;
 };
 
 using AdminAction = std::function<Result<void>(MasterConnection&, const AdminArguments&)>;
@@ -296,125 +296,6 @@ Result<void> remove_master(MasterConnection& masters, const AdminArguments& argu
   return {};
 }
 
-/// Servers that only the masters cannot reach would keep serving beside the recovered tablets.
-Result<void> check_lost_servers_are_down(MasterConnection& masters) {
-  ASSIGN_OR_RETURN(const auto plan, masters.run_call(kRecoverTabletsMethod));
-  for (const auto& server : plan.lost_servers()) {
-    if (server.has_successor()) continue;
-    ASSIGN_OR_RETURN(const ProbeResult probe, masters.probe_tablet_server(server.address()));
-    if (probe == ProbeResult::kAnswered) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "nothing was changed: {} runs, although the masters do not hear it. Repair "
-                        "its network, or stop it for good",
-                        server.address());
-    }
-  }
-  return {};
-}
-
-void print_lost_records(const pb::RecoverTabletsResponse& response, bool accepts_resends) {
-  for (const std::string& name : response.lost_record_tables()) {
-    fmt::println(
-        "Table {}: the records of its producers are lost. {}", name,
-        accepts_resends
-            ? "Their writes now apply, including resends"
-            : "Their writes to the removed ranges have an unknown outcome for 7 days, or until "
-              "`nyala recover --accept-resends`");
-  }
-}
-
-Result<void> recover_tablets(MasterConnection& masters, const AdminArguments& arguments) {
-  if (arguments.accepts_data_loss) RETURN_IF_ERROR(check_lost_servers_are_down(masters));
-  pb::RecoverTabletsRequest request;
-  request.set_accepts_data_loss(arguments.accepts_data_loss);
-  request.set_accepts_resends(arguments.accepts_resends);
-  ASSIGN_OR_RETURN(const auto response, masters.run_call(kRecoverTabletsMethod, request));
-  print_lost_records(response, arguments.accepts_resends);
-  size_t lost_count = 0;
-  size_t waiting_count = 0;
-  bool has_dropped_tablet = false;
-  for (const auto& tablet : response.tablets()) {
-    if (tablet.is_dropped()) {
-      fmt::println("Tablet {}: removed by DDL, which waits for its lost servers or failed replicas",
-                   tablet.tablet_id());
-      has_dropped_tablet = true;
-      continue;
-    }
-    if (tablet.is_unreported()) {
-      waiting_count += !tablet.awaited_address().empty();
-      fmt::println("Tablet {} of {}: no server has reported it, and it may never have existed: {}",
-                   tablet.tablet_id(), tablet.table_name(),
-                   tablet.awaited_address().empty()
-                       ? "an empty tablet replaces it"
-                       : "start or decommission " + tablet.awaited_address());
-      continue;
-    }
-    if (!tablet.awaited_address().empty()) {
-      ++waiting_count;
-      fmt::println("Tablet {} of {}: waits for its replica on {}", tablet.tablet_id(),
-                   tablet.table_name(), tablet.awaited_address());
-      continue;
-    }
-    lost_count += tablet.survivor_address().empty();
-    fmt::println("Tablet {} of {}: {}", tablet.tablet_id(), tablet.table_name(),
-                 tablet.survivor_address().empty() ? "no replica survives"
-                                                   : "survives on " + tablet.survivor_address());
-  }
-  if (has_dropped_tablet) {
-    fmt::println(
-        "If the table of a removed tablet remains, producers can write to its range only after "
-        "`nyala recover --accept-resends`, or after 7 days.");
-  }
-  for (const auto& former : response.former_tables()) {
-    fmt::println("Table {}: its rows from before a rewrite survive, as the table {}",
-                 former.table_name(), former.recovered_name());
-  }
-  if (response.has_timestamp_tablet()) {
-    fmt::println("The timestamp tablet: needs new voters without the lost servers");
-  } else if (response.tablets().empty()) {
-    fmt::println(
-        "No tablet has lost its majority. A server counts as lost once it has been "
-        "replaced, or down for the repair grace period.");
-    return {};
-  }
-  if (!arguments.accepts_data_loss) {
-    return make_error(ErrorCode::kCancelled,
-                      "nothing was changed. If the lost servers can never return, repeat with "
-                      "--accept-data-loss: writes that the survivors missed are then lost");
-  }
-  // The request is repeated, because a new leading master would not know of it.
-  Result<pb::RecoverTabletsResponse> remaining;
-  poll_until(kUnlimitedWait, [&] {
-    remaining = masters.run_call(kRecoverTabletsMethod, request);
-    if (!remaining) return true;
-    // Every other recovery waits for that tablet.
-    if (remaining->has_timestamp_tablet()) {
-      return !remaining->timestamp_tablet().awaited_address().empty();
-    }
-    return std::ranges::all_of(
-        remaining->tablets(), [](const auto& tablet) { return tablet.survivor_address().empty(); });
-  });
-  RETURN_IF_ERROR(remaining);
-  if (remaining->has_timestamp_tablet()) {
-    return make_error(ErrorCode::kUnavailable,
-                      "the new timestamp tablet waits for {}, which does not count as lost: start "
-                      "it, or end its maintenance if it cannot return, and repeat the command",
-                      remaining->timestamp_tablet().awaited_address());
-  }
-  fmt::println("Recovered {} tablets.", response.tablets_size() - lost_count - waiting_count);
-  if (waiting_count != 0) {
-    return make_error(ErrorCode::kUnavailable,
-                      "{} tablets wait for a server that does not count as lost: start it, or end "
-                      "its maintenance if it cannot return, and repeat the command",
-                      waiting_count);
-  }
-  if (lost_count == 0) return {};
-  return make_error(ErrorCode::kNotFound,
-                    "{} tablets have no replica: decommission the lost servers with "
-                    "--accept-data-loss, drop these tables and restore them from a backup",
-                    lost_count);
-}
-
 }  // namespace
 
 void add_admin_commands(CLI::App& app) {
@@ -458,15 +339,7 @@ void add_admin_commands(CLI::App& app) {
   }
   decommission->add_flag("--accept-data-loss", arguments->accepts_data_loss,
                          "State that a server which does not answer can never run again");
-  CLI::App* recover =
-      add_command(app, "recover", "Restart the tablets that have lost their majority for good",
-                  recover_tablets);
-  recover->add_flag(
-      "--accept-data-loss", arguments->accepts_data_loss,
-      "Act, although acknowledged writes may be lost (default: only list the tablets)");
-  recover->add_flag(
-      "--accept-resends", arguments->accepts_resends,
-      "Let producers write where their records are lost, although a resend applies again");
+  add_recover_command(app);
 }
 
 }  // namespace nyala

@@ -38,8 +38,7 @@ bool has_changes(const pb::CatalogEntry::UpdateCluster& update) {
          update.has_preceding_timestamp_tablet_id() || update.has_timestamp_placement() ||
          !update.planned_split_ids().empty() || !update.completed_split_ids().empty() ||
          !update.cancelled_split_ids().empty() || !update.adopted_splits().empty() ||
-         !update.retired_skipped_ids().empty() || !update.expansions().empty() ||
-         !update.adopted_tables().empty() || !update.adopted_dropped_tablets().empty() ||
+         !update.expansions().empty() || !update.adopted_dropped_tablets().empty() ||
          !update.kept_tablets().empty();
 }
 

@@ -484,6 +484,11 @@ Result<void> Catalog::apply_entry(const pb::CatalogEntry& entry) {
 
 void Catalog::raise_cluster_versions(const pb::ClusterVersions& versions) {
   pb::ClusterVersions& stored = cluster_versions_;
+  // The masters of earlier versions have deleted all unlisted tablets, so none awaits its adoption.
+  if (!is_feature_enabled(kTabletAdoptionFeature) && !skipped_ids_.get_ranges().empty()) {
+    for (pb::ServerRecord& server : servers_ | std::views::values)
+      server.set_checked_next_id(next_id_);
+  }
   stored.set_cluster_version(std::max<uint32_t>(
       {kFirstRollingVersion, stored.cluster_version(), versions.cluster_version()}));
   stored.set_min_version(

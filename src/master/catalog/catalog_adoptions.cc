@@ -1,5 +1,5 @@
 // How recovered masters record the tablets that only the lost catalog changes have listed. See
-// master/membership/skipped_tablets.h.
+// master/membership/unlisted_tablets.h.
 #include <algorithm>
 
 #include "master/catalog/catalog.h"
@@ -65,7 +65,10 @@ void Catalog::adopt_table(const pb::CatalogEntry::AdoptTable& adoption, uint64_t
   };
   TableId table_id{adoption.table_id()};
   // DDL can precede this entry in the log without preceding its plan.
-  if (!tables_.contains(table_id) || !std::ranges::all_of(adoption.tablets(), is_skipped)) return;
+  if ((table_id && !tables_.contains(table_id)) ||
+      !std::ranges::all_of(adoption.tablets(), is_skipped)) {
+    return;
+  }
   if (adoption.has_creation()) {
     if (!change_tables(adoption.creation())) return;
     table_id = table_ids_.at(adoption.creation().request().changes(0).table_name());

@@ -12,5 +12,7 @@ inline constexpr Feature kLostProducerRecordsFeature{
     .version = 6, .name = "ranges whose records of producers are lost"};
 inline constexpr Feature kConsumerInvalidationFeature{
     .version = 6, .name = "invalidation of consumers by the entry of a recovery"};
+inline constexpr Feature kMissedTablesFeature{.version = 7,
+                                              .name = "recoveries of tables without a record"};
 
 }  // namespace nyala

@@ -2,24 +2,11 @@
 
 #include "common/version_gate.h"
 #include "master/catalog/removed_producers.h"
-#include "master/membership/skipped_tablets.h"
+#include "master/membership/unlisted_tablets.h"
 #include "protocol/removed_producer_methods.h"
 #include "protocol/tserver_protocol.h"
 
 namespace nyala {
-namespace {
-
-/// Only the adoption of a table's tablets records that its producers' records are lost.
-bool may_lack_records(const Catalog& catalog, Coordinator& coordinator, TableId table_id) {
-  if (!catalog.predates_recovery({table_id.value}) ||
-      !may_have_skipped_tablets(catalog, coordinator.get_view(), table_id)) {
-    return false;
-  }
-  ClusterLoad load(catalog, coordinator.get_view(), coordinator.get_options());
-  return is_adoption_pending(catalog, coordinator.get_view(), load, table_id);
-}
-
-}  // namespace
 
 ProducerService::ProducerService(LeaderGate& gate, CatalogReplica& replica,
                                  Coordinator& coordinator)
@@ -58,10 +45,13 @@ void ProducerService::save_producers(const pb::SaveRemovedProducersRequest& requ
 
 void ProducerService::get_producer(const pb::GetRemovedProducerRequest& request,
                                    Reply<pb::GetRemovedProducerResponse> reply) {
-  if (may_lack_records(replica_.get_catalog(), coordinator_, {request.table_id()})) {
-    return reply(make_error(ErrorCode::kUnavailable,
-                            "table {} may have tablets that the recovery of the masters has missed",
-                            request.table_id()));
+  // Only the adoption of a table's tablets records that its producers' records are lost.
+  if (may_adopt_tablets(replica_.get_catalog(), coordinator_.get_view(), {request.table_id()})) {
+    return reply(
+        make_error(ErrorCode::kUnavailable,
+                   "table {} may have tablets that the recovery of the masters has missed: "
+                   "run `nyala recover`",
+                   request.table_id()));
   }
   const ClusterView& view = coordinator_.get_view();
   pb::GetRemovedProducerResponse response =

@@ -7,7 +7,7 @@
 #include "master/catalog/unrecorded_row_security.h"
 #include "master/console/cluster_report.h"
 #include "master/membership/server_memory.h"
-#include "master/membership/skipped_tablets.h"
+#include "master/membership/unlisted_tablets.h"
 #include "master/placement/placement.h"
 #include "master/split/tablet_counts.h"
 #include "protocol/catalog_read_methods.h"
@@ -77,9 +77,8 @@ Result<void> check_range_placement(const Catalog& catalog, Coordinator& coordina
 
 /// The tablets of a range whose addition recovered masters have missed get no change of their
 /// table. After one, they could count as removed, fail to match the table, or undo a truncation.
-Result<void> check_missed_ranges(const Catalog& catalog, Coordinator& coordinator,
-                                 const pb::ChangeCatalogRequest& request) {
-  if (catalog.get_skipped_ids().get_ranges().empty()) return {};
+Result<void> check_missed_ranges(const Catalog& catalog, const pb::ChangeCatalogRequest& request) {
+  if (!is_adoption_pending(catalog)) return {};
   std::set<const pb::TableRecord*> dropped_tables;
   std::set<TableId> changed_ids;
   const pb::TableRecord* last_dropped = nullptr;
@@ -103,8 +102,7 @@ Result<void> check_missed_ranges(const Catalog& catalog, Coordinator& coordinato
     changed_ids.insert({table->definition().table_id()});
   }
   for (const TableId table_id : changed_ids) {
-    RETURN_IF_ERROR(check_ranges_complete(catalog, coordinator.get_view(),
-                                          catalog.get_tables().at(table_id).definition()));
+    RETURN_IF_ERROR(check_ranges_complete(catalog, catalog.get_tables().at(table_id).definition()));
   }
   return {};
 }
@@ -112,7 +110,7 @@ Result<void> check_missed_ranges(const Catalog& catalog, Coordinator& coordinato
 pb::GetTableResponse make_table_response(const Catalog& catalog, const ClusterView& view,
                                          const pb::TableRecord& table) {
   pb::GetTableResponse response = describe_table(catalog, view, table);
-  if (const auto checked = check_ranges_complete(catalog, view, table.definition()); !checked) {
+  if (const auto checked = check_ranges_complete(catalog, table.definition()); !checked) {
     response.set_is_ready(false);
     response.set_has_unfenced_tablets(true);
     response.clear_before_range_drop();
@@ -312,8 +310,7 @@ void TableService::try_change(const pb::ChangeCatalogRequest& request,
   if (const auto checked = check_waiting_range_drops(replica_.get_catalog(), request); !checked) {
     return reply(std::unexpected(checked.error()));
   }
-  if (const auto checked = check_missed_ranges(replica_.get_catalog(), coordinator_, request);
-      !checked) {
+  if (const auto checked = check_missed_ranges(replica_.get_catalog(), request); !checked) {
     return reply(std::unexpected(checked.error()));
   }
   pb::CatalogEntry entry;
@@ -564,8 +561,7 @@ void TableService::get_table(const pb::GetTableRequest& request,
         const Result<const pb::TableRecord*> table = find_table();
         return !table ||
                (is_table_ready(replica_.get_catalog(), coordinator_.get_view(), **table) &&
-                check_ranges_complete(replica_.get_catalog(), coordinator_.get_view(),
-                                      (*table)->definition()));
+                check_ranges_complete(replica_.get_catalog(), (*table)->definition()));
       },
       get_wait_duration(request.wait_ms()),
       [this, find_table, reply](const Result<void>& waited) {

@@ -6,7 +6,7 @@
 
 #include "master/catalog/table_change.h"
 #include "master/console/cluster_report.h"
-#include "master/membership/skipped_tablets.h"
+#include "master/membership/unlisted_tablets.h"
 
 namespace nyala {
 namespace {
@@ -174,6 +174,14 @@ void add_split_problems(const Catalog& catalog, const ClusterView& view, Status&
 }
 
 void add_lost_change_problems(const Catalog& catalog, const ClusterView& view, Status& response) {
+  const auto is_withheld = [&](const pb::TableRecord& table) {
+    return !check_ranges_complete(catalog, table.definition());
+  };
+  add_count_problem(
+      response, true, std::ranges::count_if(catalog.get_tables() | std::views::values, is_withheld),
+      "partitioned table", "unavailable since the recovery of the masters: run `nyala recover`");
+  add_count_problem(response, false, list_unlisted_tablets(catalog, view).size(), "tablet",
+                    "in no table since the recovery of the masters: run `nyala recover`");
   for (const pb::TableRecord& table : catalog.get_tables() | std::views::values) {
     size_t unreported_count = 0;
     for (const pb::RangeRecord& range : table.ranges())

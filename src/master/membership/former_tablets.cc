@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "master/catalog/table_rewrites.h"
-#include "master/membership/table_adoption.h"
+#include "master/membership/recovered_table.h"
 #include "master/split/split_planner.h"
 #include "raft/recovery_epoch.h"
 

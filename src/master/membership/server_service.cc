@@ -10,7 +10,6 @@
 #include "master/console/cluster_status.h"
 #include "master/console/table_names.h"
 #include "master/membership/master_group.h"
-#include "master/membership/skipped_tablets.h"
 #include "master/membership/tablet_recovery.h"
 #include "protocol/cluster_admin_methods.h"
 #include "protocol/fence_record.h"
@@ -329,12 +328,6 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
           0) {
     add_server_addresses(catalog, request.server_list_hash(), response);
   }
-  if (can_record_server_check(catalog, view, server_id)) {
-    pb::CatalogEntry entry;
-    entry.mutable_update_cluster()->set_checked_server_id(server_id.value);
-    entry.mutable_update_cluster()->set_checked_next_id(catalog.get_next_tablet_id().value);
-    replica_.propose_entry(entry, [](const Result<void>&) {});
-  }
   add_table_names(catalog, request, response);
   exchange_fences(request, response);
   describe_masters(response);
@@ -472,13 +465,30 @@ void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
   if (!request.accepts_data_loss()) {
     plan.abandonment.Clear();
     plan.commands.clear();
+  } else {
+    pb::CatalogEntry entry;
+    pb::CatalogEntry::UpdateCluster& update = *entry.mutable_update_cluster() =
+        plan.adoption.update;
+    if (request.deletes_leftovers()) {
+      for (const TabletId id : plan.adoption.leftover_ids) update.add_retired_skipped_ids(id.value);
+    }
+    if (update.ByteSizeLong() != 0) {
+      update.set_timestamp(coordinator_.get_view().get_timestamp().value);
+      // The operator's next request shows the result.
+      replica_.propose_entry(entry, [this](const Result<void>&) {
+        if (replica_.is_leader()) coordinator_.schedule_full_pass();
+      });
+    }
   }
   plan.abandonment.set_accepts_resends(request.accepts_resends() &&
                                        !plan.description.lost_record_tables().empty());
   if (plan.abandonment.ByteSizeLong() == 0) return reply(plan.description);
   plan.abandonment.set_timestamp(coordinator_.get_view().get_timestamp().value);
-  for (const auto& [tablet_id, command] : plan.commands)
-    coordinator_.get_view().forget_membership(tablet_id);
+  for (const TabletId tablet_id : plan.commands | std::views::keys) {
+    // An unlisted tablet has no other record of its members.
+    if (catalog.get_tablets().contains(tablet_id))
+      coordinator_.get_view().forget_membership(tablet_id);
+  }
   pb::CatalogEntry entry;
   *entry.mutable_abandon_servers() = plan.abandonment;
   replica_.propose_entry(entry, [this, plan = std::move(plan), reply](const Result<void>& applied) {

@@ -6,7 +6,7 @@
 
 #include "master/catalog/removed_producers.h"
 #include "master/membership/former_tablets.h"
-#include "master/membership/skipped_tablets.h"
+#include "master/membership/unlisted_tablets.h"
 #include "master/placement/timestamp_placement.h"
 #include "master/split/split_planner.h"
 #include "protocol/fence_record.h"
@@ -45,7 +45,16 @@ class RecoveryPlanner {
       : catalog_(catalog), view_(view), load_(catalog, view, options) {}
 
   RecoveryPlan make_plan() && {
-    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) plan_tablet(tablet);
+    plan_.adoption = plan_adoption(catalog_, view_, load_, plan_.description);
+    for (const auto& [tablet_id, tablet] : catalog_.get_tablets()) {
+      if (!plan_.adoption.replaced_ids.contains(tablet_id)) plan_tablet(tablet);
+    }
+    for (const TabletId tablet_id : plan_.adoption.restarted_ids) {
+      pb::TabletRecord tablet = make_reported_record(view_, tablet_id);
+      // As in a listed record, the epoch of a running restart does not count yet.
+      tablet.clear_recovery_epoch();
+      plan_tablet(tablet);
+    }
     for (const auto& [table_id, table] : catalog_.get_tables()) {
       plan_unreported_tablets(table);
       if (lost_table_ids_.contains(table_id)) plan_table_before_rewrite(table);
@@ -132,7 +141,8 @@ class RecoveryPlanner {
       }
       return;
     }
-    entry.set_table_name(catalog_.get_tables().at({tablet.table_id()}).definition().name());
+    if (tablet.table_id() != 0)
+      entry.set_table_name(catalog_.get_tables().at({tablet.table_id()}).definition().name());
     lost_table_ids_.insert({tablet.table_id()});
     const auto awaited = std::ranges::find_if(voters, [&](const ServerLoad* voter) {
       if (!voter->is_live) return !voter->has_failed;

@@ -1,7 +1,8 @@
-// Plans the recovery of tablets that have lost their majority for good. Only an operator starts it,
-// because it loses the acknowledged writes that the survivors have missed. Sans-IO.
+// Plans the recovery of tablets that have lost their majority or their table. Only an operator
+// starts it, because it loses the acknowledged writes that the survivors have missed. Sans-IO.
 #pragma once
 
+#include "master/membership/table_adoption.h"
 #include "master/placement/reconciler.h"
 
 namespace nyala {
@@ -12,6 +13,7 @@ struct RecoveryPlan {
   pb::CatalogEntry::AbandonServers abandonment;
   /// For the most advanced survivor of each tablet that has one.
   std::map<TabletId, PlannedCommand> commands;
+  AdoptionPlan adoption;
 };
 
 RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,

@@ -5,7 +5,7 @@
 #include "master/catalog/table_change.h"
 #include "master/console/cluster_report.h"
 #include "master/membership/former_tablets.h"
-#include "master/membership/skipped_tablets.h"
+#include "master/membership/unlisted_tablets.h"
 #include "master/placement/membership_planner.h"
 #include "master/placement/membership_steps.h"
 #include "master/placement/placement.h"
@@ -83,7 +83,7 @@ class ReconciliationPass {
     std::erase_if(state_.drop_times, [this](const auto& entry) {
       return !catalog_.get_tablets().contains(entry.first);
     });
-    plan_skipped_tablets(catalog_, view_, load_, plan_);
+    plan_unlisted_tablets(catalog_, view_, load_, plan_);
     continue_recoveries();
     state_.needs_balancing |= selection.may_affect_balance;
     if (is_view_complete_) plan_moves();
@@ -650,7 +650,7 @@ class ReconciliationPass {
     };
     return view_.is_new() || !std::ranges::all_of(load_.get_servers(), is_reported_or_fenced) ||
            catalog_.get_enforced_fence_epoch() < catalog_.get_fence().min_registration_epoch() ||
-           may_have_skipped_tablets(catalog_, view_, {tablet.table_id()});
+           may_serve_unlisted_rows(catalog_, view_, {tablet.table_id()});
   }
 
   /// The masters may have missed the learner's promotion, and it would then lead with the votes of

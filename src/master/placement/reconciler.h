@@ -1,6 +1,7 @@
 // Compares the catalog with the servers' reports, and decides what brings them together. Sans-IO.
 #pragma once
 
+#include <deque>
 #include <set>
 #include <vector>
 
@@ -12,7 +13,8 @@ namespace nyala {
 struct PlannedCommand {
   ServerId server_id;
   pb::TabletCommand command;
-  /// For create_replica and alter_schema, whose table_index is not set. Refers to the catalog.
+  /// For create_replica and alter_schema, whose table_index is not set. Refers to the catalog, or
+  /// to ReconciliationPlan::unlisted_tables.
   const pb::TableDefinition* table = nullptr;
 };
 
@@ -20,6 +22,8 @@ struct ReconciliationPlan {
   /// Every command that is still needed, including those of earlier passes. All are for live
   /// servers.
   std::vector<PlannedCommand> commands;
+  /// The definitions that `commands` send to tablets which no table lists.
+  std::deque<pb::TableDefinition> unlisted_tables;
   /// To be committed. Its `positions` are not set.
   pb::CatalogEntry::UpdateCluster update;
   /// Moves were chosen, whose first commands the next pass plans.

@@ -38,11 +38,22 @@ def start_recovery(cluster, survivor_command, **options):
     return subprocess.Popen([*command, re.search(r"expected=(\d+)", refusal)[1]], **options)
 
 
+def adopt_tablets(cluster):
+    """Returns the output of `nyala recover`, once no tablet server has yet to report."""
+
+    def run_recovery():
+        result = cluster.run_command("recover", "--accept-data-loss", check=False)
+        return result if result.returncode == 0 else None
+
+    return wait_until(run_recovery, timeout=120).stdout
+
+
 @contextmanager
 def recover_masters(cluster, survivor_command):
     """Yields a session of the recovered cluster."""
     with start_recovery(cluster, survivor_command) as survivor:
         try:
+            adopt_tablets(cluster)
             wait_until(lambda: cluster.run_command("check", check=False).returncode == 0)
             yield connect_to_new_gateway(cluster)
         finally:
@@ -214,6 +225,9 @@ def test_missed_rewrites_lose_no_rows(create_cluster):
     with start_recovery(cluster, command) as survivor:
         try:
             session = connect_to_new_gateway(cluster)
+            output = adopt_tablets(cluster)
+            assert "Table trucks: gets" in output
+            assert "is created for depots's" in output
             query = "SELECT relname FROM pg_class WHERE relname LIKE 'recovered%' AND relkind = 'r'"
             wait_until(lambda: session.execute(query).fetchall())
             ((recovered_name,),) = session.execute(query).fetchall()
@@ -258,6 +272,7 @@ def test_missed_changes_of_sql_types_show_no_wrong_values(create_cluster):
     with start_recovery(cluster, command) as survivor:
         try:
             session = connect_to_new_gateway(cluster)
+            adopt_tablets(cluster)
             query = "SELECT tablename FROM pg_tables WHERE tablename LIKE 'recovered%'"
             wait_until(lambda: session.execute(query).rowcount == 4, timeout=60)
             session.execute("DROP TABLE orders, prices, parcels, routes")
@@ -334,6 +349,7 @@ def test_missed_partitions_lose_no_rows(create_cluster):
     with start_recovery(cluster, command) as survivor:
         try:
             session = connect_to_new_gateway(cluster)
+            adopt_tablets(cluster)
             query = "SELECT relname FROM pg_class WHERE relname ~ '^recovered_[0-9]+$'"
             ((recovered_name,),) = wait_until(lambda: session.execute(query).fetchall())
             for name, days in {
@@ -407,6 +423,7 @@ def test_no_partition_replaces_a_missed_one_whose_server_is_down(create_cluster)
             with pytest.raises(psycopg.Error, match="may have a range that the recovery"):
                 session.execute(statement)
         cluster.start_nodes("tserver-2", wait=False)
+        adopt_tablets(cluster)
         wait_until(lambda: try_statement(session, "SELECT count(*) FROM trips") == [(100,)], 60)
         session.execute("CREATE TABLE trips_1 PARTITION OF trips FOR VALUES FROM (100) TO (200)")
 
@@ -425,6 +442,7 @@ def test_a_table_is_changed_only_with_its_missed_partition(create_cluster, state
         with pytest.raises(psycopg.Error, match="may have a range that the recovery"):
             session.execute(statement)
         cluster.start_nodes("tserver-2", wait=False)
+        adopt_tablets(cluster)
         wait_until(lambda: try_statement(session, "SELECT count(*) FROM trips") == [(100,)], 60)
 
 

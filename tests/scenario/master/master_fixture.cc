@@ -117,6 +117,13 @@ pb::RecoverTabletsResponse MasterTest::run_tablet_recovery(bool accepts_data_los
   return check_ok(run_call(kRecoverTabletsMethod, request));
 }
 
+bool MasterTest::adopt_unlisted_tablets() {
+  for (const MonotonicTime deadline = get_time() + 30s; get_time() < deadline; run_for(20ms)) {
+    if (!run_tablet_recovery().adoption().is_pending()) return true;
+  }
+  return false;
+}
+
 void MasterTest::add_tservers(size_t server_count) {
   for (size_t count = 0; count < server_count; ++count) cluster_->add_tserver();
   NYALA_CHECK(cluster_->wait_until_ready());

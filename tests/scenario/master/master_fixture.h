@@ -58,6 +58,8 @@ class MasterTest : public testing::Test {
   /// Decommissions an unreachable server, and returns whether that has declared it lost.
   bool declare_server_lost(const SimulatedNode& node, bool accepts_data_loss = true);
   pb::RecoverTabletsResponse run_tablet_recovery(bool accepts_data_loss = true);
+  /// Repeats run_tablet_recovery until no adoption is pending. Returns false after 30 s.
+  [[nodiscard]] bool adopt_unlisted_tablets();
   /// Waits until they are ready.
   void add_tservers(size_t server_count);
   /// Adds three servers in maintenance that hold a majority of the timestamp voters, so that the

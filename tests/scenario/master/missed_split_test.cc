@@ -99,14 +99,19 @@ TEST_P(MissedSplitDelayTest, an_image_from_during_the_splits_adopts_the_later_on
   }
 }
 
-TEST_F(MissedSplitTest, the_successors_of_a_missed_table_are_deleted) {
+TEST_F(MissedSplitTest, the_successors_of_a_missed_table_become_a_new_table) {
   start_with_table();
   const auto image = get_master(0).get_machine().save_disk();
-  create_table("missed", 1);
+  check_ok(insert_rows(create_table("missed", 1), 0, 30));
   client_->set_tablet_count("missed", 4, [](const Result<void>&) {});
   ASSERT_TRUE(wait_for_tablets(5));
   recover_master(image);
-  expect_row_count(100, 1);
+  run_for(10s);
+  const auto tables = run_tablet_recovery(/*accepts_data_loss=*/false).adoption().tables();
+  ASSERT_EQ(tables.size(), 1);
+  ASSERT_TRUE(adopt_unlisted_tablets());
+  EXPECT_EQ(count_rows(open_table(tables[0].name())), 30);
+  expect_row_count(100, 5);
 }
 
 TEST_F(MissedSplitTest, an_image_from_before_an_automatic_split_is_rejected) {

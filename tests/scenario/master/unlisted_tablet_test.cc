@@ -63,7 +63,9 @@ class UnlistedTabletTest : public MasterTest {
   }
 
   void expect_rows(const std::string& name, int64_t row_count, int tablet_count) {
-    run_for(3min);
+    run_for(1min);
+    ASSERT_TRUE(adopt_unlisted_tablets());
+    run_for(2min);
     ASSERT_TRUE(wait_until_healthy());
     const TableHandle table = open_table(name);
     EXPECT_EQ(count_rows(table), row_count);
@@ -73,6 +75,12 @@ class UnlistedTabletTest : public MasterTest {
     for (const SimulatedNode& node : cluster_->get_tservers())
       replica_count += node.get_metric("nyala_tablet_replicas");
     EXPECT_EQ(replica_count, 3 * tablet_count);
+  }
+
+  void expect_adopted_rows(int64_t row_count) {
+    run_for(10s);
+    ASSERT_TRUE(adopt_unlisted_tablets());
+    EXPECT_EQ(count_rows(open_table("events")), row_count);
   }
 
   void start_with_image() {
@@ -154,7 +162,11 @@ TEST_F(UnlistedTabletTest, a_rewrite_that_was_only_staged_replaces_nothing) {
     split_table(tablet_count);
     stage_rewrite();
     recover_master();
-    expect_rows("events", 100, static_cast<int>(tablet_count));
+    const auto tables = run_tablet_recovery(/*accepts_data_loss=*/false).adoption().tables();
+    ASSERT_EQ(tables.size(), 1);
+    EXPECT_EQ(tables[0].source_name(), "events");
+    expect_rows("events", 100, static_cast<int>(tablet_count) + 2);
+    EXPECT_EQ(count_rows(open_table(tables[0].name())), 0);
   }
 }
 
@@ -193,6 +205,76 @@ TEST_F(UnlistedTabletTest, the_successors_of_a_missed_split_can_be_recovered) {
                                &pb::RecoverTabletsResponse::Tablet::survivor_address),
             4);
   expect_rows("events", 200, 4);
+}
+
+TEST_F(UnlistedTabletTest, missed_tablets_are_restarted_from_a_survivor) {
+  for (const bool is_rewrite : {false, true}) {
+    client_.reset();
+    start_with_image();
+    if (is_rewrite) {
+      rewrite_table(make_create_table("events", 2), 30);
+    } else {
+      check_ok(change_table(make_truncation()));
+      check_ok(insert_rows(open_table("events"), 0, 30));
+    }
+    run_for(5s);
+    for (const size_t index : {1, 2}) restart_with_disk(get_tserver(index), nullptr);
+    recover_master();
+    run_for(1min);
+    const pb::RecoverTabletsResponse plan = run_tablet_recovery(/*accepts_data_loss=*/false);
+    ASSERT_EQ(plan.tablets_size(), 2);
+    for (const auto& tablet : plan.tablets())
+      EXPECT_EQ(tablet.survivor_address(), get_tserver(0).get_address());
+    ASSERT_EQ(plan.adoption().tables_size(), 1);
+    EXPECT_EQ(plan.adoption().tables(0).name(), "events");
+    expect_rows("events", 30, 2);
+  }
+}
+
+TEST_F(UnlistedTabletTest, nothing_is_adopted_or_served_before_the_operator_accepts_the_plan) {
+  start_with_image();
+  check_ok(change_table(make_truncation()));
+  Client old_client(cluster_->create_client_environment("old"),
+                    ClientOptions{.master_addresses = cluster_->get_master_addresses()});
+  const TableHandle old_table = open_table("events");
+  check_ok(insert_rows(old_table, 0, 30));
+  recover_master();
+  EXPECT_TRUE(run_tablet_recovery(/*accepts_data_loss=*/false).adoption().is_pending());
+  run_for(1min);
+  EXPECT_FALSE(check_ok(get_table("events")).is_ready());
+  check_ok(change_table(make_truncation()));
+  WriteBatch batch{.rows = {.row_count = 1, .columns = {Column({})}}};
+  batch.rows.columns[0].append_int64(-1);
+  std::optional<bool> is_acknowledged;
+  const auto session = old_client.create_session();
+  check_ok(
+      session->submit_write(old_table, {&batch, 1}, {.timeout = 10s},
+                            [&](const WriteResult& result) { is_acknowledged = !result.error; }));
+  ASSERT_TRUE(wait_until([&] { return is_acknowledged.has_value(); }));
+  expect_adopted_rows(*is_acknowledged ? 1 : 0);
+  EXPECT_EQ(count_rows(open_table(fmt::format("recovered_{}", old_table->tablets[0].id))), 30);
+}
+
+TEST_F(UnlistedTabletTest, an_incomplete_table_stays_on_disk_until_the_operator_deletes_it) {
+  start_cluster(1, 3);
+  save_master_image();
+  pb::TableChange creation = make_create_table("events", 3);
+  creation.mutable_create_table()->set_replication_factor(1);
+  check_ok(change_table(creation));
+  check_ok(insert_rows(open_table("events"), 0, 100));
+  restart_with_disk(get_tserver(2), nullptr);
+  recover_master();
+  ASSERT_TRUE(adopt_unlisted_tablets());
+  run_for(1min);
+  EXPECT_EQ(run_tablet_recovery().adoption().leftover_tablet_ids_size(), 2);
+  EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_replicas"), 1);
+  pb::RecoverTabletsRequest request;
+  request.set_accepts_data_loss(true);
+  request.set_deletes_leftovers(true);
+  check_ok(run_call(kRecoverTabletsMethod, request));
+  run_for(10s);
+  EXPECT_FALSE(run_tablet_recovery().has_adoption());
+  EXPECT_EQ(get_tserver(0).get_metric("nyala_tablet_replicas"), 0);
 }
 
 TEST_F(UnlistedTabletTest, tablets_on_unknown_servers_are_not_placed_again) {
@@ -337,6 +419,7 @@ TEST_F(UnlistedTabletTest, no_range_is_added_until_a_missed_one_has_a_majority) 
   run_for(1min);
   check_ok(get_tserver(1).start_server());
   run_for(1min);
+  ASSERT_TRUE(adopt_unlisted_tablets());
   check_ok(add_range(100));
   EXPECT_EQ(count_rows(open_table("events")), 100);
 }
@@ -370,8 +453,10 @@ class MissedRangeTest : public UnlistedTabletTest {
 TEST_F(MissedRangeTest, the_table_has_no_routes_until_it_has_the_range) {
   miss_range();
   EXPECT_FALSE(convert_table(check_ok(get_table("events", 5s))));
+  EXPECT_EQ(run_tablet_recovery(/*accepts_data_loss=*/false).adoption().awaited_addresses_size(),
+            2);
   for (const size_t index : {1, 2}) check_ok(get_tserver(index).start_server());
-  EXPECT_EQ(count_rows(open_table("events")), 100);
+  expect_adopted_rows(100);
 }
 
 TEST_F(MissedRangeTest, a_server_that_has_reported_since_the_recovery_may_be_down) {
@@ -382,6 +467,7 @@ TEST_F(MissedRangeTest, a_server_that_has_reported_since_the_recovery_may_be_dow
   save_master_image();
   check_ok(change_table(make_range_addition(0)));
   recover_master();
+  ASSERT_TRUE(adopt_unlisted_tablets());
   const Address address = open_table("events")->tablets.at(0).replicas.at(0);
   get_tserver(get_tserver(0).get_address() == address ? 1 : 0).get_machine().kill_process();
   get_master(0).get_machine().kill_process();
@@ -413,6 +499,8 @@ TEST_F(MissedRangeTest, a_server_with_a_stale_replica_of_a_dropped_range_may_be_
   recover_master();
   check_ok(node.start_server());
   run_for(10s);
+  ASSERT_TRUE(adopt_unlisted_tablets());
+  EXPECT_TRUE(open_table("events")->tablets.empty());
   node.get_machine().kill_process();
   run_for(10s);
   EXPECT_TRUE(convert_table(check_ok(get_table("trips", 5s))));
@@ -435,8 +523,10 @@ TEST_F(MissedRangeTest, a_server_that_has_reported_a_missed_tablet_counts_until_
   check_ok(get_tserver(2).start_server());
   run_for(10s);
   EXPECT_FALSE(convert_table(check_ok(get_table("events", 5s))));
+  EXPECT_EQ(run_tablet_recovery().adoption().awaited_addresses_size(), 1);
+  EXPECT_FALSE(convert_table(check_ok(get_table("events", 5s))));
   check_ok(get_tserver(0).start_server());
-  EXPECT_EQ(count_rows(open_table("events")), 100);
+  expect_adopted_rows(100);
 }
 
 TEST_F(MissedRangeTest, a_rewrite_is_adopted_only_with_all_its_ranges) {
@@ -456,9 +546,9 @@ TEST_F(MissedRangeTest, a_rewrite_is_adopted_only_with_all_its_ranges) {
                                            &SimulatedNode::get_address);
   node.get_machine().kill_process();
   recover_master();
+  EXPECT_TRUE(run_tablet_recovery().adoption().is_pending());
   check_ok(node.start_server());
-  run_for(1min);
-  EXPECT_EQ(count_rows(open_table("events")), 200);
+  expect_adopted_rows(200);
 }
 
 TEST_F(MissedRangeTest, no_table_waits_for_servers_that_have_left_before_the_recovery) {
@@ -470,6 +560,7 @@ TEST_F(MissedRangeTest, no_table_waits_for_servers_that_have_left_before_the_rec
   for (const size_t index : {3, 4}) get_tserver(index).get_machine().kill_process();
   save_master_image();
   recover_master();
+  ASSERT_TRUE(adopt_unlisted_tablets());
   check_ok(change_table(make_range_addition(0)));
   check_ok(insert_rows(open_table("events"), 0, 100));
 }
@@ -489,11 +580,12 @@ TEST_F(MissedRangeTest, a_range_on_unknown_servers_becomes_a_new_table_after_an_
     const TabletId first_id = open_table("events")->tablets[0].id;
     set_added_servers_running(false);
     recover_master();
+    EXPECT_FALSE(convert_table(check_ok(get_table("events", 5s))));
+    ASSERT_TRUE(adopt_unlisted_tablets());
     check_ok(change_table(make_range_addition(lower)));
     check_ok(insert_rows(open_table("events"), lower, 30));
     set_added_servers_running(true);
-    run_for(1min);
-    EXPECT_EQ(count_rows(open_table("events")), 30);
+    expect_adopted_rows(30);
     EXPECT_EQ(count_rows(open_table(fmt::format("recovered_{}", first_id))), 100);
   }
 }

@@ -11,7 +11,7 @@ They do not join the table, since the catalog does not record whether the new ra
 
 The guard also works before version 6. No tablet describes itself then, so each unlisted one may belong to any table. It now counts a running server with an undescribed tablet too, such as one that is still opening.
 
-**What remains.** [The table serves without that range](../../open/missed-range-on-unknown-servers.md) while those servers are down.
+**What remains.** [The table serves without that range](missed-range-on-unknown-servers.md) while those servers are down.
 
 **Cost.** Rows on unknown servers that a `TRUNCATE` was meant to remove can appear in `recovered_N`. Before version 6, any missed tablet makes the older range-partitioned tables wait for `nyala upgrade finalize`.
 

@@ -11,7 +11,7 @@ So the catalog now records when each server has had no tablet from the lost chan
 
 A route that only scans wait for was not built, because the clients of 0.5.0 would ignore it.
 
-**What remains.** [Servers that the masters do not know](../../open/missed-range-on-unknown-servers.md).
+**What remains.** [Servers that the masters do not know](missed-range-on-unknown-servers.md).
 
 **Cost.** After a recovery of the masters, an older range-partitioned table also serves no other range, and takes no write, while as many servers as a majority of its replicas have yet to return or to be decommissioned.
 The catalog has a new field per server.
