@@ -99,6 +99,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Raft without per-group heartbeats](design/raft-without-heartbeats.md)
 - [Scans that share a saturated disk](design/read-limiter.md)
 - [Queries under CPU overload](design/read-overload.md)
+- [PostgreSQL's locks on the other gateways](design/remote-locks.md)
 - [Late copies and repeated deletions from Kafka](design/repeated-deletions.md)
 - [A resource error is not corruption](design/resource-errors.md)
 - [Responses in parts](design/response-parts.md)
@@ -211,7 +212,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Limits of table locks between gateways (open)](bugs/open/limits-of-table-locks.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
-- [A write through a dropped view stays in the former column after a partial backfill (open)](bugs/open/partial-backfill-hides-write.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)
 - [Prepared work waits for an unavailable participant](bugs/open/prepared-work-waits-for-lost-participant.md)
 - [A distributed query repeats all its stages for one stale route (open)](bugs/open/query-repeats-stages-for-stale-route.md)
@@ -223,7 +223,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A title directly above a CSV table of only text names the columns](bugs/open/title-above-text-names-columns.md)
 - [A floating-point total differs from the sum of its only group](bugs/open/total-differs-from-only-group.md)
 - [Unexplained stalls and a ceiling of queries](bugs/open/unexplained-stalls.md)
-- [A drop without a reservation deletes a write that PostgreSQL would store elsewhere (open)](bugs/open/unreserved-drop-deletes-write.md)
 - [An error that only Nyala raises undoes a backward `setval` (open)](bugs/open/unsupported-statement-undoes-backward-setval.md)
 - [Some simulator seeds end with an error that their faults do not excuse](bugs/open/untraced-errors-in-seeds.md)
 - [After an upgrade, a producer's resend has an unknown outcome](bugs/open/upgrade-fails-producer-resend.md)

@@ -40,7 +40,7 @@ inline bool changes_definitions(const pb::DdlEntry& entry) {
 
 /// True if `entry` is in force only once the gateways have applied it.
 inline bool needs_gateways(const pb::DdlEntry& entry) {
-  return changes_definitions(entry) || entry.locked_sequence_id() != 0;
+  return changes_definitions(entry) || entry.locked_sequence_id() != 0 || entry.has_relation_lock();
 }
 
 }  // namespace nyala

@@ -64,48 +64,6 @@ def test_block_with_ddl_waits_for_a_reload(pair_cluster):
 
 
 @deterministic_bug
-def test_write_does_not_wait_for_a_dropped_view(pair_cluster):
-    first, second = (pair_cluster.open_connection(f"gateway-{index}") for index in range(2))
-    second.execute("SET lock_timeout = '500ms'")
-    for row_id in range(ATTEMPT_COUNT):
-        with hold_transaction(first, "DROP VIEW v"):
-            outcome = try_statement(second, f"INSERT INTO t VALUES ({row_id}, 0)")
-        assert_equal("INSERT 0 1", outcome)
-
-
-@deterministic_bug
-def test_switched_view_and_truncation_commit_beside_a_local_writer(pair_cluster):
-    owner, writer = (pair_cluster.open_connection("gateway-0") for _ in range(2))
-    owner.execute("BEGIN; CREATE OR REPLACE VIEW v AS TABLE other")
-    writer.execute("BEGIN; INSERT INTO t VALUES (1, 1)")
-    with ThreadPoolExecutor() as executor:
-        write = executor.submit(try_statement, writer, "COMMIT")
-        owner.execute("TRUNCATE t")
-    assert write.result() == "COMMIT"
-    assert_equal("COMMIT", try_statement(owner, "COMMIT"))
-
-
-@deterministic_bug
-def test_view_is_replaced_by_a_table_beside_a_local_writer(pair_cluster):
-    owner, writer, blocker = (pair_cluster.open_connection("gateway-0") for _ in range(3))
-    blocker.execute("BEGIN; INSERT INTO other VALUES (1, 0)")
-    owner.execute("BEGIN; DROP VIEW v")
-    writer.execute("BEGIN; INSERT INTO t VALUES (1, 0)")
-    with ThreadPoolExecutor() as executor:
-        write = executor.submit(try_statement, writer, "COMMIT")
-        # The lock of `blocker` keeps this statement running until the writer has passed.
-        creation = executor.submit(
-            owner.execute, "CREATE TABLE v (id int REFERENCES other NOT ENFORCED)"
-        )
-        wait([write], timeout=60)
-        blocker.execute("ROLLBACK")
-        creation.result()
-        outcome = try_statement(owner, "COMMIT")
-    assert write.result() == "COMMIT"
-    assert_equal("COMMIT", outcome)
-
-
-@deterministic_bug
 def test_write_that_waits_for_a_key_outlasts_a_reload(pair_cluster):
     """The write and the reload begin while the retry of `updater` has reserved the key."""
     updater, writer, observer, loader = (
@@ -169,28 +127,6 @@ def test_block_with_ddl_commits_beside_native_ddl(pair_cluster):
         outcome = try_statement(owner, "COMMIT")
         drop.result()
     assert_equal("COMMIT", outcome)
-
-
-@deterministic_bug
-def test_replaced_schema_switches_a_view_beside_a_direct_writer(pair_cluster):
-    owner, writer = (pair_cluster.open_connection(f"gateway-{index}") for index in range(2))
-    owner.execute("CREATE SCHEMA api; CREATE VIEW api.v AS TABLE t")
-    owner.execute("BEGIN; DROP SCHEMA api CASCADE; CREATE SCHEMA api")
-    writer.execute("INSERT INTO t VALUES (1, 0)")
-    owner.execute("CREATE VIEW api.v AS TABLE other")
-    assert_equal("COMMIT", try_statement(owner, "COMMIT"))
-
-
-@deterministic_bug
-def test_reader_switches_its_invoker_view_beside_a_direct_writer(pair_cluster):
-    owner, writer = (pair_cluster.open_connection(f"gateway-{index}") for index in range(2))
-    owner.execute("""
-        CREATE ROLE analyst; GRANT CREATE ON SCHEMA public TO analyst; SET ROLE analyst;
-        CREATE VIEW report WITH (security_invoker) AS TABLE t
-    """)
-    owner.execute("BEGIN; CREATE OR REPLACE VIEW report AS TABLE other")
-    writer.execute("INSERT INTO t VALUES (1, 0)")
-    assert_equal("COMMIT", try_statement(owner, "COMMIT"))
 
 
 @deterministic_bug

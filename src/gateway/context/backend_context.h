@@ -29,6 +29,7 @@ struct CurrentSequenceValues;
 struct CustomPlanHistory;
 struct DumpedPartitions;
 struct EntryReplay;
+struct HeldRemoteLocks;
 struct HeldReplies;
 struct InstalledErrorFilter;
 struct InvalidatedRelations;
@@ -65,7 +66,7 @@ struct TransactionContext {
   ModuleState<BorrowedSnapshots> borrowed_snapshots;        // transaction/borrowed_snapshots.cc
   ModuleState<TransactionReads> reads;                      // transaction/table_reads.cc
   ModuleState<PipelinedWrites> pipelined_writes;            // write/pipeline/pipelined_writes.cc
-  ModuleState<DumpedPartitions> dumped_partitions;  // catalog/partition_markers.cc
+  ModuleState<DumpedPartitions> dumped_partitions;          // catalog/partition_markers.cc
   ModuleState<TransactionDdl> ddl;                          // ddl/ddl_transaction.cc
   ModuleState<SequenceChanges> sequence_changes;            // sequence/sequence_changes.cc
   ModuleState<UncommittedSequences> sequences;              // sequence/sequence_values.cc
@@ -139,6 +140,7 @@ struct ProcessContext {
   ModuleState<CachedRowEvaluator> row_evaluator;      // transaction/buffer/pending_rows.cc
 
   bool is_catalog_worker = false;
+  ModuleState<HeldRemoteLocks> remote_locks;    // ddl/remote_locks.cc
   ModuleState<EntryReplay> replay;              // ddl/replay/ddl_replay.cc
   ModuleState<ReplayFailures> replay_failures;  // ddl/replay/replay_failure.cc
 };

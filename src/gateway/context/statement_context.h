@@ -67,8 +67,6 @@ struct DdlContext {
   /// Set by record_dependent_rules. The list is in the memory of the transaction. Some relations
   /// may be dropped, or not be Nyala tables.
   List** affected_relation_ids = nullptr;
-  /// Receives the views that the running statement drops, also as dependent objects.
-  std::vector<Oid>* dropped_view_ids = nullptr;
 };
 
 /// What all attempts of a retried statement share. See write/retry/autocommit.h.

@@ -99,7 +99,7 @@ bool releases_reused_name(const pb::ChangeCatalogRequest& request, const pb::Tab
 bool is_replacing_removal(const pb::ChangeCatalogRequest& request, const pb::TableChange& change,
                           Oid relation_id) {
   if (change.has_truncate_table()) return true;
-  if (change.has_drop_table()) return has_remaining_write_path(relation_id);
+  if (change.has_drop_table()) return is_committed_name_in_use(relation_id);
   return std::ranges::any_of(request.changes(), [&](const pb::TableChange& other) {
     const KeyRange added = convert_from_message(other.add_range());
     const KeyRange dropped = convert_from_message(change.drop_range());
@@ -122,9 +122,9 @@ bool keeps_rows(const pb::ChangeCatalogRequest& request, std::span<const Oid> re
 
 /// Returns the tables that the transaction has locked and used or redirected, and whose tablets it
 /// keeps. `relation_ids` has the relation of each change.
-std::vector<Oid> list_locked_relations(const pb::ChangeCatalogRequest& request,
-                                       std::span<const Oid> relation_ids,
-                                       const std::map<Oid, Timestamp>& redirection_times) {
+std::vector<Oid> list_checked_relations(const pb::ChangeCatalogRequest& request,
+                                        std::span<const Oid> relation_ids,
+                                        const std::map<Oid, Timestamp>& redirection_times) {
   std::set<Oid> used_ids(std::from_range, list_locked_reads());
   for (const auto& [change, relation_id] : std::views::zip(request.changes(), relation_ids)) {
     if (releases_reused_name(request, change)) used_ids.insert(relation_id);
@@ -169,6 +169,8 @@ CatalogCommit::CatalogCommit(uint64_t request_id, std::span<const PendingChange>
   request.set_expected_position(expected_position);
   if (!sql_payload.empty()) *request.mutable_sql_objects() = read_sql_object_names();
   request.set_sql_payload(std::move(sql_payload));
+  for (const uint64_t lock_id : get_writer_locks().get_remote_locks().list_lock_ids())
+    request.add_required_lock_ids(lock_id);
   for (const PendingChange& pending : changes) {
     relation_ids_.push_back(pending.relation_id);
     *request.add_changes() = pending.change;
@@ -198,7 +200,7 @@ CatalogCommit::~CatalogCommit() {
 DdlCommit CatalogCommit::prepare_commit() {
   redirection_times_ = get_writer_locks().list_redirected_tables();
   const std::vector<Oid> locked_relation_ids =
-      list_locked_relations(state_->request, relation_ids_, redirection_times_);
+      list_checked_relations(state_->request, relation_ids_, redirection_times_);
   if (locked_relation_ids.empty() && !needs_votes()) {
     // A waiting writer of another gateway would block the replay that the masters wait for.
     get_transaction().release_tables();
@@ -276,19 +278,12 @@ Timestamp CatalogCommit::get_removal_read_time(int change_index) const {
       std::min({times.locked_time, times.removal_time, get_redirection_time(relation_id)});
   if (keeps_rows(state_->request, relation_ids_, relation_id)) return read_time;
   const TableTablets tablets = get_changed_tablets(relation_id, change);
-  const WriterLocks& locks = get_writer_locks();
-  Timestamp lock_time = locks.get_lock_time(relation_id, tablets.range, /*includes_views=*/true);
-  if (lock_time != kMaxTimestamp && !is_replacing_removal(state_->request, change, relation_id)) {
-    // Tablets that do not answer must be removable, and direct writers may pass a view's lock.
-    // They may be unable to vote, but that does not justify deleting a write that PostgreSQL would
-    // have stored elsewhere.
-    TableReservation& reservation = get_transaction().get_reservation();
-    const bool is_checked =
-        reservation.has_reserved(tablets) ||
-        (reservation.has_table(tablets.table_id) && has_fallback_write_path(relation_id));
-    lock_time = is_checked
-                    ? locks.get_lock_time(relation_id, tablets.range, /*includes_views=*/false)
-                    : kMaxTimestamp;
+  Timestamp lock_time = get_writer_locks().get_lock_time(relation_id, tablets.range);
+  // Tablets that do not answer must be removable, and a remote lock has excluded SQL writers.
+  if (!is_replacing_removal(state_->request, change, relation_id) &&
+      !get_transaction().get_reservation().has_reserved(tablets) &&
+      (tablets.range || get_writer_locks().get_remote_locks().has_relation(relation_id))) {
+    lock_time = kMaxTimestamp;
   }
   // A copy counts even before the lock, because LOCK TABLE cannot precede it.
   return std::min({read_time, times.copy_time, lock_time});

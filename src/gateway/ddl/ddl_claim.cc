@@ -10,6 +10,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/postgres/backend_activity.h"
 #include "gateway/shared_state.h"
+#include "gateway/transaction/commit.h"
 #include "gateway/transaction/commit_settings.h"
 #include "protocol/ddl_queue_methods.h"
 
@@ -33,6 +34,8 @@ constexpr auto kMaxIdleDuration = 1s;
 /// A holder that uses no CPU time for this long is stopped or blocked, and counts as idle. One that
 /// waits for the cluster still runs, because it polls for interrupts.
 constexpr auto kMaxStallDuration = 1s;
+/// A holder of remote locks that has not run for this long may be stopped.
+constexpr auto kMaxLockStallDuration = 30s;
 /// For the catalog worker to pass entries that change no definition.
 constexpr auto kMaxReplayWait = 2s;
 constexpr long kPollMicroseconds = 2000;
@@ -42,6 +45,7 @@ struct PublishedClaim {
   std::atomic<uint64_t> claim_id;
   std::atomic<uint64_t> commit_request_id;
   std::atomic<bool> changes_only_tablets;
+  std::atomic<bool> has_remote_locks;
   /// Null once the claim is released.
   std::atomic<PGPROC*> holder;
   std::atomic<Latch*> watchdog_latch;
@@ -100,6 +104,7 @@ bool try_claim_ddl(uint64_t claim_id, bool changes_only_tablets) {
   if (send_request(request, kMasterTimeout).must_wait()) return false;
   PublishedClaim& claim = get_claim();
   claim.commit_request_id = 0;
+  claim.has_remote_locks = false;
   claim.changes_only_tablets = changes_only_tablets;
   claim.holder = MyProc;
   claim.claim_id = claim_id;
@@ -141,6 +146,19 @@ void claim_ddl_commit(uint64_t request_id) {
              [&] { return get_shared_state().applied_position >= response.last_position(); });
 }
 
+uint64_t report_claim_activity() {
+  get_claim().has_remote_locks = true;
+  return get_claim().claim_id;
+}
+
+bool is_claim_idle(uint64_t claim_id) {
+  pb::QueueDdlRequest request;
+  request.set_claim_id(claim_id);
+  request.set_lock_use(pb::QueueDdlRequest::LOCK_USE_QUERY);
+  const auto response = call_master(get_backend_client(), kQueueDdlMethod, request, kMasterTimeout);
+  return response && !response->must_wait();
+}
+
 void release_ddl_claim() {
   PublishedClaim* claim = get_attached_claim();
   PGPROC* holder = MyProc;
@@ -149,6 +167,22 @@ void release_ddl_claim() {
 }
 
 DdlClaimRenewer::DdlClaimRenewer() { get_claim().watchdog_latch = &MyProc->procLatch; }
+
+// As for a reservation of tablets, a wait for a lock is idle only if it can be part of a deadlock.
+void DdlClaimRenewer::renew_locks(const PGPROC* holder) {
+  if (!get_claim().has_remote_locks || sample_time_ < lock_renewal_time_ + kRenewalInterval) return;
+  const int64_t statement_time = pg_call([&] { return get_statement_time(holder); });
+  if (std::exchange(statement_time_, statement_time) == statement_time &&
+      (is_waiting_for_client(holder, /*includes_locks=*/has_waiting_writer()) ||
+       sample_time_ > progress_time_ + kMaxLockStallDuration)) {
+    return;
+  }
+  lock_renewal_time_ = sample_time_;
+  pb::QueueDdlRequest request;
+  request.set_claim_id(claim_id_);
+  request.set_lock_use(pb::QueueDdlRequest::LOCK_USE_RENEW);
+  send_request(request, kRenewalTimeout);
+}
 
 void DdlClaimRenewer::renew_claim() {
   const Clock::time_point now = Clock::now();
@@ -165,6 +199,7 @@ void DdlClaimRenewer::renew_claim() {
     const bool is_idle = is_waiting_idly(holder) || now > progress_time_ + kMaxStallDuration;
     idle_duration_ = std::clamp<Clock::duration>(idle_duration_ + (is_idle ? elapsed : -elapsed),
                                                  0s, kMaxIdleDuration);
+    renew_locks(holder);
   }
   if (holder == nullptr || idle_duration_ == kMaxIdleDuration) {
     if (!std::exchange(is_released_, true))

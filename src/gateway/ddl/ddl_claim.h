@@ -7,6 +7,8 @@
 #include <chrono>
 #include <cstdint>
 
+struct PGPROC;
+
 namespace nyala {
 
 /// Asks whether the transaction `claim_id` may begin, and if so publishes its claim. Requires the
@@ -21,6 +23,10 @@ void widen_ddl_claim();
 /// Waits for the earlier commits of other gateways, and until this gateway has passed their
 /// entries. It gives up when that would fail, or after the commit timeout.
 void claim_ddl_commit(uint64_t request_id);
+/// Has the watchdog tell the masters while this session is not idle. Returns its claim's ID.
+uint64_t report_claim_activity();
+/// True if the masters have had no such report of the claim for 3 s.
+bool is_claim_idle(uint64_t claim_id);
 /// Ends this session's published claim, if any. Raises no error.
 void release_ddl_claim();
 
@@ -34,6 +40,8 @@ class DdlClaimRenewer {
  private:
   using Clock = std::chrono::steady_clock;
 
+  void renew_locks(const PGPROC* holder);
+
   /// The last one that was published.
   uint64_t claim_id_ = 0;
   bool is_released_ = true;
@@ -44,6 +52,9 @@ class DdlClaimRenewer {
   Clock::time_point progress_time_;
   Clock::time_point sample_time_;
   Clock::time_point renewal_time_;
+  Clock::time_point lock_renewal_time_;
+  /// That of the holder's last statement.
+  int64_t statement_time_ = 0;
 };
 
 }  // namespace nyala

@@ -170,6 +170,9 @@ class RecordedDdl final : public PendingDdl {
   PendingDefinition get_definition(Oid relation_id) const override {
     return get_pending_definition(relation_id);
   }
+  bool has_locked_view(Oid table_id) const override {
+    return get_writer_locks().has_locked_view(table_id);
+  }
   std::vector<TableId> list_dropped_tables() const override {
     std::vector<TableId> ids;
     for (const PendingChange& pending : get_ddl().changes.elements) {
@@ -241,6 +244,7 @@ class RecordedDdl final : public PendingDdl {
     clear_sequence_changes();
     get_registration().applied_request_id = entry.request_id();
     if (changes_definitions(entry)) {
+      get_writer_locks().get_remote_locks().forget_locks();
       get_registration().record_definitions(entry.position());
       mark_entry_applied(entry, entry.position());
       record_entry_changes(entry.position());
@@ -291,7 +295,8 @@ void acquire_ddl_lock() {
 }
 
 void release_idle_ddl_lock() {
-  if (has_pending_ddl()) return;
+  // The claim keeps the remote locks from counting as idle.
+  if (has_pending_ddl() || !get_writer_locks().get_remote_locks().list_lock_ids().empty()) return;
   if (unlock_catalog()) release_ddl_claim();
 }
 

@@ -8,11 +8,11 @@
 #include "gateway/catalog/relation_table.h"
 #include "gateway/catalog/table_access_method.h"
 #include "gateway/catalog/table_cache.h"
+#include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/transaction/commit_settings.h"
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/relation_locks.h"
-#include "gateway/transaction/table_reads.h"
 #include "gateway/transaction/view_privileges.h"
 
 extern "C" {
@@ -23,8 +23,6 @@ namespace nyala {
 namespace {
 
 constexpr Duration kMaxTimestampWait = std::chrono::seconds(5);
-/// After each statement, only so many of the last locks of views are tested for a redirection.
-constexpr size_t kMaxTestedNameCount = 16;
 
 /// Returns a timestamp between all acknowledged writes and those that begin later, or nothing if
 /// the timestamp voters do not answer. It needs no tablet of `table`.
@@ -45,25 +43,12 @@ std::optional<Timestamp> fetch_lock_time(const TableHandle& table) {
   return (**result)->timestamp;
 }
 
-/// True if the transaction has written the table, and first read it under a lock after `time`, in a
-/// write statement or a rewrite. That has seen the earlier writes, and the commit checks the later.
-bool has_backfill_since(Oid relation_id, Timestamp time) {
-  const TableReadTimes times = get_table_read_times(relation_id);
-  // The backfill of an added column begins with a rewrite, after which the table counts as created.
-  const Timestamp copy_time = get_transaction().get_ddl().get_definition(relation_id).is_created
-                                  ? std::min(times.copy_time, times.locked_time)
-                                  : times.copy_time;
-  return copy_time != kMaxTimestamp && copy_time >= time && times.locked_time <= copy_time &&
-         get_transaction().get_writes().has_writes(relation_id);
-}
-
 }  // namespace
 
 bool WriterLocks::Lock::is_redirected() const {
-  if (column_name.empty()) {
-    return has_redirected_name(locked_id, tablets.relation_id) ||
-           (is_of_view() && has_redirected_column(locked_id, tablets.relation_id));
-  }
+  // The columns of a view may have been switched too.
+  if (is_of_view() && !is_partition) return is_committed_name_in_use(locked_id);
+  if (column_name.empty()) return has_redirected_name(locked_id, tablets.relation_id);
   const AttrNumber number = pg_call([&] { return get_attnum(locked_id, column_name.c_str()); });
   return number != InvalidAttrNumber && number != column_number;
 }
@@ -85,54 +70,58 @@ void WriterLocks::add_column_lock(const TableTablets& tablets, std::string name,
                     .column_number = number});
 }
 
-void WriterLocks::add_view_lock(Oid view_id) {
-  if (is_catalog_worker()) return;
-  const Oid relation_id = find_written_table(view_id);
-  if (!pg_call([&] { return is_nyala_relation(relation_id); })) return;
-  if (const TableId table_id = get_table_id(relation_id)) {
-    locks_.push_back({.locked_id = view_id,
-                      .tablets = {relation_id, table_id},
-                      .is_partition = is_committed_partition(view_id),
-                      .can_reserve = pg_call([&] { return can_exclude_writers(relation_id); })});
+void WriterLocks::add_view_locks() {
+  for (const Oid view_id : list_locked_relations()) {
+    if (!examined_ids_.insert(view_id).second) continue;
+    const Oid relation_id = find_written_table(view_id);
+    if (!pg_call([&] { return is_nyala_relation(relation_id); })) continue;
+    if (const TableId table_id = get_table_id(relation_id)) {
+      locks_.push_back({.locked_id = view_id,
+                        .tablets = {relation_id, table_id},
+                        .is_partition = is_committed_partition(view_id),
+                        .can_reserve = pg_call([&] { return can_exclude_writers(relation_id); })});
+    }
   }
 }
 
 void WriterLocks::exclude_writers(bool includes_deferred) {
-  if (locks_.empty()) return;
-  reserve_locked_tablets(includes_deferred);
-  std::optional<Timestamp> time;
-  bool has_fetched = false;
+  std::vector<Lock*> new_locks;
   for (Lock& lock : locks_) {
-    if (lock.time || (lock.is_deferred && !includes_deferred)) continue;
-    const Result<TableHandle> table =
-        open_cached_table(lock.tablets.table_id, get_commit_timeout());
-    if (table && !std::exchange(has_fetched, true)) time = fetch_lock_time(*table);
-    // An earlier time only makes more writes conflict.
-    lock.time = time.value_or(table ? (*table)->earliest_snapshot : Timestamp());
+    if (!lock.time && (!lock.is_deferred || includes_deferred)) new_locks.push_back(&lock);
   }
-}
-
-// The lock of a view does not exclude the direct writers of its table. So they wait only if the
-// name is reused, or for the next statement, which may reuse it.
-void WriterLocks::reserve_locked_tablets(bool includes_deferred) const {
-  std::vector<TableTablets> tablets;
-  std::vector<TableTablets> provisional_tablets;
-  size_t tested_name_count = 0;
-  for (const Lock& lock : locks_ | std::views::reverse) {
-    if (!lock.can_reserve || (lock.is_deferred && !lock.time && !includes_deferred)) continue;
-    if (!lock.is_of_view()) {
-      if (!lock.time) tablets.push_back(lock.tablets);
-    } else if (++tested_name_count > kMaxTestedNameCount ||
-               (lock.time && has_committed_name(lock.locked_id))) {
-      // A later statement that redirects a view under its old name has a lock of its own.
-      continue;
-    } else if (lock.is_redirected()) {
-      tablets.push_back(lock.tablets);
-    } else if (!lock.time && !lock.is_partition && !is_committed_name_in_use(lock.locked_id)) {
-      provisional_tablets.push_back(lock.tablets);
+  if (new_locks.empty()) return;
+  TableReservation& reservation = get_transaction().get_reservation();
+  const auto reserve_tablets = [&](const auto& is_selected) {
+    std::vector<TableTablets> tablets;
+    for (const Lock* lock : new_locks) {
+      if (is_selected(*lock)) tablets.push_back(lock->tablets);
+    }
+    reservation.reserve_tablets(tablets);
+  };
+  reserve_tablets([](const Lock& lock) { return !lock.is_of_view(); });
+  // A writer that waits for a reservation keeps its locks, and so would block a remote one.
+  std::vector<Oid> relation_ids;
+  for (const Lock* lock : new_locks) {
+    if (!lock->tablets.range && !reservation.has_table(lock->tablets.table_id) &&
+        has_remote_locks()) {
+      relation_ids.push_back(lock->locked_id);
     }
   }
-  get_transaction().get_reservation().reserve_tablets(tablets, provisional_tablets);
+  if (!relation_ids.empty()) begin_ddl(/*changes_only_tablets=*/true);
+  remote_locks_.lock_relations(relation_ids);
+  reserve_tablets([this](const Lock& lock) {
+    return lock.is_of_view() && lock.can_reserve && !remote_locks_.has_relation(lock.locked_id) &&
+           (!lock.is_partition || lock.is_redirected());
+  });
+  std::optional<Timestamp> time;
+  bool has_fetched = false;
+  for (Lock* lock : new_locks) {
+    const Result<TableHandle> table =
+        open_cached_table(lock->tablets.table_id, get_commit_timeout());
+    if (table && !std::exchange(has_fetched, true)) time = fetch_lock_time(*table);
+    // An earlier time only makes more writes conflict.
+    lock->time = time.value_or(table ? (*table)->earliest_snapshot : Timestamp());
+  }
 }
 
 void WriterLocks::reserve_deferred_locks() {
@@ -148,19 +137,25 @@ void WriterLocks::record_later_read(Timestamp snapshot) {
 
 void WriterLocks::discard_subtransaction(SubTransactionId subtransaction_id) {
   while (!locks_.empty() && locks_.back().subtransaction_id >= subtransaction_id) locks_.pop_back();
+  examined_ids_.clear();
+  examined_ids_.insert_range(locks_ | std::views::transform(&Lock::locked_id));
+  remote_locks_.discard_subtransaction(subtransaction_id);
 }
 
-Timestamp WriterLocks::get_lock_time(Oid relation_id, const std::optional<KeyRange>& range,
-                                     bool includes_views) const {
+Timestamp WriterLocks::get_lock_time(Oid relation_id, const std::optional<KeyRange>& range) const {
   Timestamp time = kMaxTimestamp;
   for (const Lock& lock : locks_) {
-    if (lock.tablets.relation_id == relation_id && !lock.is_partition &&
-        (includes_views || !lock.is_of_view()) &&
-        (!lock.tablets.range || lock.tablets.range == range)) {
+    if (lock.locked_id == relation_id && (!lock.tablets.range || lock.tablets.range == range)) {
       time = std::min(time, lock.time.value_or(kMaxTimestamp));
     }
   }
   return time;
+}
+
+bool WriterLocks::has_locked_view(Oid table_id) const {
+  return std::ranges::any_of(locks_, [&](const Lock& lock) {
+    return lock.tablets.relation_id == table_id && lock.is_of_view() && !lock.is_partition;
+  });
 }
 
 std::map<Oid, Timestamp> WriterLocks::list_redirected_tables() const {
@@ -168,14 +163,12 @@ std::map<Oid, Timestamp> WriterLocks::list_redirected_tables() const {
   for (const Lock& lock : locks_) {
     const Oid relation_id = lock.tablets.relation_id;
     if (!lock.time || lock.tablets.range || times.contains(relation_id)) continue;
+    const bool is_remote = remote_locks_.has_relation(lock.locked_id);
+    // No native writer uses a view.
+    if (lock.is_of_view() && is_remote) continue;
     // A column must be removable without the tablets.
-    const bool removes_values = lock.is_of_dropped_column() &&
-                                get_transaction().get_reservation().has_reserved(lock.tablets);
-    if (lock.is_of_view() && has_backfill_since(relation_id, *lock.time) &&
-        !has_redirected_name(lock.locked_id, relation_id)) {
-      continue;
-    }
-    if (removes_values || lock.is_redirected()) times.emplace(relation_id, *lock.time);
+    if ((lock.is_of_dropped_column() && !is_remote) || lock.is_redirected())
+      times.emplace(relation_id, *lock.time);
   }
   return times;
 }

@@ -4,6 +4,7 @@
 #include "gateway/catalog/visible_ddl.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/remote_locks.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/postgres/error_bridge.h"
 #include "gateway/postgres/error_classification.h"
@@ -26,6 +27,7 @@ void dispatch_pre_commit() {
 
 /// No step may raise an error.
 void dispatch_transaction_end(bool is_committed) {
+  if (!is_committed) crash_with_remote_locks();
   // Its wait for the masters runs last, because call_after_commit reverses the order.
   if (is_committed) stamp_own_ddl();
   // These three pass on what outlives the transaction.

@@ -1,6 +1,5 @@
 #include "gateway/postgres/backend_activity.h"
 
-#include <atomic>
 #include <ctime>
 #include <utility>
 
@@ -8,6 +7,7 @@
 
 extern "C" {
 #include <storage/proc.h>
+#include <utils/backend_status.h>
 #include <utils/wait_event.h>
 }
 
@@ -16,19 +16,20 @@ namespace {
 
 constexpr uint32 kWaitClassMask = 0xFF000000;
 
+uint32 get_wait_event(const PGPROC* process) {
+  return *static_cast<const volatile uint32*>(&process->wait_event_info);
+}
+
 }  // namespace
 
 std::function<bool()> make_activity_check(std::chrono::steady_clock::duration idle_timeout,
                                           std::function<bool()> is_lock_wait_idle) {
   using Clock = std::chrono::steady_clock;
   // The backend writes both sampled values as single words, and a stale one costs only one sample.
-  return [idle_timeout, is_lock_wait_idle = std::move(is_lock_wait_idle),
-          wait_event = std::atomic_ref(MyProc->wait_event_info),
+  return [idle_timeout, is_lock_wait_idle = std::move(is_lock_wait_idle), process = MyProc,
           last_statement_time = TimestampTz(), last_active_time = Clock::now()] mutable {
-    const uint32 event = wait_event.load(std::memory_order_relaxed);
     const TimestampTz statement_time = GetCurrentStatementStartTimestamp();
-    const bool is_idle = event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE ||
-                         ((event & kWaitClassMask) == PG_WAIT_LOCK && is_lock_wait_idle());
+    const bool is_idle = is_waiting_for_client(process, is_lock_wait_idle());
     if (std::exchange(last_statement_time, statement_time) != statement_time || !is_idle) {
       last_active_time = Clock::now();
     }
@@ -36,10 +37,21 @@ std::function<bool()> make_activity_check(std::chrono::steady_clock::duration id
   };
 }
 
-bool is_waiting_idly(const PGPROC* process) {
-  const uint32 event = *static_cast<const volatile uint32*>(&process->wait_event_info);
+bool is_waiting_for_client(const PGPROC* process, bool includes_locks) {
+  const uint32 event = get_wait_event(process);
   return event == WAIT_EVENT_CLIENT_READ || event == WAIT_EVENT_CLIENT_WRITE ||
-         event == WAIT_EVENT_PG_SLEEP || (event & kWaitClassMask) == PG_WAIT_LOCK;
+         (includes_locks && (event & kWaitClassMask) == PG_WAIT_LOCK);
+}
+
+int64_t get_statement_time(const PGPROC* process) {
+  pgstat_clear_backend_activity_snapshot();
+  const PgBackendStatus* status = pgstat_get_beentry_by_proc_number(GetNumberFromPGProc(process));
+  return status != nullptr ? status->st_state_start_timestamp : 0;
+}
+
+bool is_waiting_idly(const PGPROC* process) {
+  return is_waiting_for_client(process, /*includes_locks=*/true) ||
+         get_wait_event(process) == WAIT_EVENT_PG_SLEEP;
 }
 
 std::chrono::nanoseconds get_cpu_time(const PGPROC* process) {

@@ -154,13 +154,6 @@ void record_table_wait() {
   get_shared_state().last_table_wait_time = std::chrono::steady_clock::now();
 }
 
-/// True if a write of this gateway waits for a reservation. It keeps its local locks meanwhile, so
-/// a wait for a lock may be part of a cycle that PostgreSQL cannot detect. Thread-safe.
-bool has_waiting_writer() {
-  return std::chrono::steady_clock::now() <
-         get_shared_state().last_table_wait_time.load() + kMaxTableWaitAge;
-}
-
 CommitResult get_commit_result(Result<CommitResult> result) {
   if (result) return *std::move(result);
   if (result.error().code != ErrorCode::kOutcomeUnknown) {
@@ -447,6 +440,11 @@ std::optional<CommitResult> commit_marks(WriteBuffer& marks,
       send_commit(marks, order_chunks(marks), {}, attempt_duration, CommitMode::kOnlyMarks);
   if (result) std::move(clear_after_error).Cancel();
   return result;
+}
+
+bool has_waiting_writer() {
+  return std::chrono::steady_clock::now() <
+         get_shared_state().last_table_wait_time.load() + kMaxTableWaitAge;
 }
 
 bool reserve_table_keys(std::span<const TableHandle> tables, bool has_unlocked_table) {

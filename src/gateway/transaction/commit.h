@@ -40,4 +40,8 @@ bool reserve_table_keys(std::span<const TableHandle> tables, bool has_unlocked_t
 /// Releases the keys that the backend has reserved. Raises no error.
 void release_reserved_keys();
 
+/// True if a write of this gateway waits for a reservation. It keeps its local locks meanwhile, so
+/// a wait for a lock may be part of a cycle that PostgreSQL cannot detect. Thread-safe.
+bool has_waiting_writer();
+
 }  // namespace nyala

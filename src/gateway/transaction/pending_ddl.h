@@ -53,6 +53,8 @@ class PendingDdl {
   virtual bool has_started() const = 0;
   /// Raises no error.
   virtual PendingDefinition get_definition(Oid relation_id) const = 0;
+  /// True if DDL has locked a view, other than a partition, that writes the table. Raises no error.
+  virtual bool has_locked_view(Oid table_id) const = 0;
   /// Returns the tables of the cluster that the transaction has dropped or rewritten.
   virtual std::vector<TableId> list_dropped_tables() const = 0;
   /// Returns the range partitions of `table` after this transaction's changes, in ascending order.

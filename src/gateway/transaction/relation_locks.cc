@@ -1,10 +1,7 @@
 #include "gateway/transaction/relation_locks.h"
 
-#include <algorithm>
-#include <map>
 #include <set>
 #include <string>
-#include <vector>
 
 #include "gateway/catalog/relation_table.h"
 #include "gateway/postgres/catalog_scan.h"
@@ -20,6 +17,7 @@ extern "C" {
 #include <parser/parsetree.h>
 #include <rewrite/rewriteHandler.h>
 #include <storage/lmgr.h>
+#include <storage/proc.h>
 #include <utils/fmgroids.h>
 #include <utils/lsyscache.h>
 #include <utils/snapmgr.h>
@@ -84,86 +82,14 @@ bool may_write_base_relation(Oid view_id, Oid base_id) {
   return !is_denied || is_committed_partition(view_id);
 }
 
-/// Adds the views whose committed query passes writes to the relation, unless `relation_ids` has
-/// them.
-void add_writable_views(Oid relation_id, std::vector<Oid>& relation_ids) {
-  std::set<Oid> rule_ids;
-  scan_rows(CatalogState::kCommitted, DependRelationId, DependReferenceIndexId,
-            Anum_pg_depend_refobjid, relation_id, [&](HeapTuple tuple) {
-              const auto* row = static_cast<Form_pg_depend>(GETSTRUCT(tuple));
-              if (row->refclassid == RelationRelationId && row->classid == RewriteRelationId)
-                rule_ids.insert(row->objid);
-            });
-  const OpenRelation rules(RewriteRelationId, AccessShareLock);
-  for (const Oid rule_id : rule_ids) {
-    Oid view_id = InvalidOid;
-    scan_rows(CatalogState::kCommitted, RewriteRelationId, RewriteOidIndexId, Anum_pg_rewrite_oid,
-              rule_id, [&](HeapTuple rule) {
-                if (find_base_relation(rule, RelationGetDescr(rules.get_relation())) == relation_id)
-                  view_id = static_cast<Form_pg_rewrite>(GETSTRUCT(rule))->ev_class;
-              });
-    if (!std::ranges::contains(relation_ids, view_id) &&
-        is_permanent_view(view_id, CatalogState::kCommitted) &&
-        may_write_base_relation(view_id, relation_id))
-      relation_ids.push_back(view_id);
-  }
-}
-
-/// Returns the relation, and the views whose committed queries pass writes to it.
-std::vector<Oid> list_write_paths(Oid relation_id) {
-  std::vector<Oid> relation_ids = {relation_id};
-  for (size_t index = 0; index < relation_ids.size(); ++index)
-    add_writable_views(relation_ids[index], relation_ids);
-  return relation_ids;
-}
-
-/// The same for a locked table or view. The views over a dropped view have locks of their own.
-std::vector<Oid> list_locked_paths(Oid relation_id, Oid table_id) {
-  if (relation_id != table_id && !is_permanent_view(relation_id, CatalogState::kCurrent))
-    return {relation_id};
-  return list_write_paths(relation_id);
-}
-
 /// Returns what the committed schema and name of the relation denote in this transaction, or
 /// InvalidOid.
 Oid resolve_committed_name(Oid relation_id) {
-  NameData name{};
-  Oid schema_id = InvalidOid;
-  scan_rows(CatalogState::kCommitted, RelationRelationId, ClassOidIndexId, Anum_pg_class_oid,
-            relation_id, [&](HeapTuple tuple) {
-              const auto* row = static_cast<Form_pg_class>(GETSTRUCT(tuple));
-              name = row->relname;
-              schema_id = row->relnamespace;
-            });
-  Oid named_id = InvalidOid;
-  scan_rows(CatalogState::kCommitted, NamespaceRelationId, NamespaceOidIndexId,
-            Anum_pg_namespace_oid, schema_id, [&](HeapTuple tuple) {
-              const auto* row = static_cast<Form_pg_namespace>(GETSTRUCT(tuple));
-              const Oid current_id = get_namespace_oid(NameStr(row->nspname), /*missing_ok=*/true);
-              named_id = get_relname_relid(NameStr(name), current_id);
-            });
-  return named_id;
-}
-
-/// True if a permanent table or view of any schema has the committed name of the relation in this
-/// transaction.
-bool is_committed_name_in_any_schema(Oid relation_id) {
-  NameData name{};
-  scan_rows(CatalogState::kCommitted, RelationRelationId, ClassOidIndexId, Anum_pg_class_oid,
-            relation_id,
-            [&](HeapTuple tuple) { name = static_cast<Form_pg_class>(GETSTRUCT(tuple))->relname; });
-  ScanKeyData key;
-  pg_call([&] {
-    ScanKeyInit(&key, Anum_pg_class_relname, BTEqualStrategyNumber, F_NAMEEQ, NameGetDatum(&name));
+  const RelationName name = get_committed_name(relation_id);
+  return pg_call([&] {
+    return get_relname_relid(name.name.c_str(),
+                             get_namespace_oid(name.schema_name.c_str(), /*missing_ok=*/true));
   });
-  bool is_found = false;
-  const auto visit_row = [&](HeapTuple tuple) {
-    const auto* row = static_cast<Form_pg_class>(GETSTRUCT(tuple));
-    is_found |= (row->relkind == RELKIND_RELATION || row->relkind == RELKIND_VIEW) &&
-                row->relpersistence != RELPERSISTENCE_TEMP;
-  };
-  scan_catalog(RelationRelationId, visit_row, /*snapshot=*/nullptr, ClassNameNspIndexId, &key);
-  return is_found;
 }
 
 /// Returns the relation that receives the writes to `relation_id`, which may be that one, or
@@ -187,34 +113,6 @@ Oid follow_views(Oid relation_id, CatalogState state) {
     }
   }
   return relation_id;
-}
-
-/// Returns by name the table's column that receives the writes to each column of the relation, or
-/// InvalidAttrNumber. Requires that follow_views leads from the relation to a table.
-std::map<std::string, AttrNumber> map_written_columns(Oid relation_id, CatalogState state) {
-  std::map<std::string, AttrNumber> numbers;
-  scan_rows(state, AttributeRelationId, AttributeRelidNumIndexId, Anum_pg_attribute_attrelid,
-            relation_id, [&](HeapTuple tuple) {
-              const auto* row = static_cast<Form_pg_attribute>(GETSTRUCT(tuple));
-              if (row->attnum > 0 && !row->attisdropped)
-                numbers[NameStr(row->attname)] = row->attnum;
-            });
-  const OpenRelation rules(RewriteRelationId, AccessShareLock);
-  const auto follow_rule = [&](HeapTuple rule) {
-    if (static_cast<Form_pg_rewrite>(GETSTRUCT(rule))->ev_type != '0' + CMD_SELECT) return;
-    List* targets = read_rule_query(rule, RelationGetDescr(rules.get_relation()))->targetList;
-    for (auto& [name, number] : numbers) {
-      const TargetEntry* target = get_tle_by_resno(targets, number);
-      const bool is_column = target != nullptr && IsA(target->expr, Var);
-      number = is_column ? castNode(Var, target->expr)->varattno : AttrNumber{InvalidAttrNumber};
-    }
-    relation_id = find_base_relation(rule, RelationGetDescr(rules.get_relation()));
-  };
-  while (is_permanent_view(relation_id, state)) {
-    scan_rows(state, RewriteRelationId, RewriteRelRulenameIndexId, Anum_pg_rewrite_ev_class,
-              relation_id, follow_rule);
-  }
-  return numbers;
 }
 
 }  // namespace
@@ -241,44 +139,62 @@ bool is_committed_name_in_use(Oid relation_id) {
   return OidIsValid(resolve_committed_name(relation_id));
 }
 
-bool has_committed_name(Oid relation_id) {
-  return resolve_committed_name(relation_id) == relation_id;
+RelationName get_committed_name(Oid relation_id) {
+  NameData name{};
+  NameData schema_name{};
+  Oid schema_id = InvalidOid;
+  scan_rows(CatalogState::kCommitted, RelationRelationId, ClassOidIndexId, Anum_pg_class_oid,
+            relation_id, [&](HeapTuple tuple) {
+              const auto* row = static_cast<Form_pg_class>(GETSTRUCT(tuple));
+              name = row->relname;
+              schema_id = row->relnamespace;
+            });
+  scan_rows(CatalogState::kCommitted, NamespaceRelationId, NamespaceOidIndexId,
+            Anum_pg_namespace_oid, schema_id, [&](HeapTuple tuple) {
+              schema_name = static_cast<Form_pg_namespace>(GETSTRUCT(tuple))->nspname;
+            });
+  return {NameStr(schema_name), NameStr(name)};
 }
 
 bool has_redirected_name(Oid relation_id, Oid table_id) {
-  return std::ranges::any_of(list_locked_paths(relation_id, table_id), [&](Oid path_id) {
-    const Oid written_id = follow_views(resolve_committed_name(path_id), CatalogState::kCurrent);
-    return OidIsValid(written_id) && written_id != table_id;
-  });
-}
-
-bool has_redirected_column(Oid view_id, Oid table_id) {
-  return std::ranges::any_of(list_locked_paths(view_id, table_id), [&](Oid path_id) {
-    const Oid named_id = resolve_committed_name(path_id);
-    if (follow_views(named_id, CatalogState::kCurrent) != table_id) return false;
-    const auto numbers = map_written_columns(named_id, CatalogState::kCurrent);
-    const auto is_redirected = [&](const auto& committed) {
-      const auto current = numbers.find(committed.first);
-      return committed.second > 0 && current != numbers.end() && current->second > 0 &&
-             current->second != committed.second;
-    };
-    return std::ranges::any_of(map_written_columns(path_id, CatalogState::kCommitted),
-                               is_redirected);
-  });
-}
-
-bool has_remaining_write_path(Oid table_id) {
-  return std::ranges::any_of(list_write_paths(table_id), is_committed_name_in_use);
-}
-
-bool has_fallback_write_path(Oid table_id) {
-  return std::ranges::any_of(list_write_paths(table_id), [](Oid path_id) {
-    return !is_committed_name_in_use(path_id) && is_committed_name_in_any_schema(path_id);
-  });
+  const Oid written_id = follow_views(resolve_committed_name(relation_id), CatalogState::kCurrent);
+  return OidIsValid(written_id) && written_id != table_id;
 }
 
 bool is_locked_against_writes(Oid relation_id) {
   return pg_call([&] { return CheckRelationOidLockedByMe(relation_id, ShareLock, true); });
+}
+
+bool has_locked_write_path(Oid table_id) {
+  return is_locked_against_writes(table_id) ||
+         get_transaction().get_ddl().has_locked_view(table_id);
+}
+
+// Such locks never take the fast path.
+std::vector<Oid> list_locked_relations() {
+  constexpr LOCKMASK kModes = LOCKBIT_ON(ShareLock) | LOCKBIT_ON(ShareRowExclusiveLock) |
+                              LOCKBIT_ON(ExclusiveLock) | LOCKBIT_ON(AccessExclusiveLock);
+  List* ids = pg_call([] {
+    List* result = NIL;
+    for (int partition = 0; partition < NUM_LOCK_PARTITIONS; ++partition) {
+      LWLockAcquire(LockHashPartitionLockByIndex(partition), LW_SHARED);
+      const dlist_node* head = &MyProc->myProcLocks[partition].head;
+      for (const dlist_node* node = head->next; node != head; node = node->next) {
+        // dlist_container does not compile as C++.
+        const auto* held = reinterpret_cast<const PROCLOCK*>(reinterpret_cast<const char*>(node) -
+                                                             offsetof(PROCLOCK, procLink));
+        const LOCKTAG& tag = held->tag.myLock->tag;
+        if (tag.locktag_type == LOCKTAG_RELATION && (held->holdMask & kModes) != 0)
+          result = lappend_oid(result, tag.locktag_field2);
+      }
+      LWLockRelease(LockHashPartitionLockByIndex(partition));
+    }
+    return result;
+  });
+  std::vector<Oid> relation_ids;
+  foreach_oid(id, ids) relation_ids.push_back(id);
+  list_free(ids);
+  return relation_ids;
 }
 
 bool has_local_writer(Oid relation_id) {
@@ -287,15 +203,6 @@ bool has_local_writer(Oid relation_id) {
   int holder_count = 0;
   pg_call([&] { GetLockConflicts(&tag, ShareLock, &holder_count); });
   return holder_count != 0;
-}
-
-bool has_locked_write_path(Oid table_id) {
-  if (is_locked_against_writes(table_id)) return true;
-  if (!get_transaction().get_ddl().has_started()) return false;
-  // The lock on a partition's view does not concern the writers of other ranges.
-  return std::ranges::any_of(list_write_paths(table_id), [](Oid id) {
-    return is_locked_against_writes(id) && !is_committed_partition(id);
-  });
 }
 
 }  // namespace nyala

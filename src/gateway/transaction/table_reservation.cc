@@ -29,46 +29,35 @@ TableHandle select_tablets(TableHandle table, const std::optional<KeyRange>& ran
 
 void TableReservation::reserve_tablets(std::span<const TableTablets> tablets) {
   const size_t old_count = entries_.size();
-  add_entries(tablets, /*is_provisional=*/false);
+  for (const TableTablets& added : tablets) {
+    const auto has_added = [&](const Entry& entry) {
+      return entry.tablets.contains_tablets(added);
+    };
+    if (!added.table_id || entries_.size() >= kMaxEntryCount ||
+        std::ranges::any_of(entries_, has_added)) {
+      continue;
+    }
+    const Result<TableHandle> table = fetch_table(added.table_id, get_commit_timeout());
+    // The commit reports that concurrent DDL has dropped the table.
+    if (!table && table.error().code == ErrorCode::kNotFound) continue;
+    entries_.push_back(
+        {added, select_tablets(get_or_throw(table), added.range), GetCurrentSubTransactionId()});
+  }
   if (entries_.size() != old_count) send_reservation(old_count);
 }
 
-void TableReservation::reserve_tablets(std::span<const TableTablets> tablets,
-                                       std::span<const TableTablets> provisional_tablets) {
-  const size_t removed_count = std::erase_if(entries_, [&](const Entry& entry) {
-    const auto needs_entry = [&](const TableTablets& needed) {
-      return entry.tablets.contains_tablets(needed);
-    };
-    return entry.is_provisional && std::ranges::none_of(tablets, needs_entry) &&
-           std::ranges::none_of(provisional_tablets, needs_entry);
-  });
-  const size_t old_count = entries_.size();
-  add_entries(tablets, /*is_provisional=*/false);
-  add_entries(provisional_tablets, /*is_provisional=*/true);
-  if (removed_count != 0 || entries_.size() != old_count) send_reservation(old_count);
-}
-
 void TableReservation::release_unlocked_table(Oid relation_id) {
-  yield_to_local_writers(
-      [&](const Entry& entry) { return entry.tablets.relation_id == relation_id; });
-}
-
-void TableReservation::release_provisional_tables() {
-  yield_to_local_writers(&Entry::is_provisional);
-}
-
-void TableReservation::yield_to_local_writers(
-    const std::function<bool(const Entry&)>& is_selected) {
   const auto must_yield = [&](const Entry& entry) {
-    return is_selected(entry) && !is_locked_against_writes(entry.tablets.relation_id) &&
-           has_local_writer(entry.tablets.relation_id);
+    return entry.tablets.relation_id == relation_id && !is_locked_against_writes(relation_id) &&
+           has_local_writer(relation_id);
   };
   if (std::erase_if(entries_, must_yield) != 0) send_reservation(entries_.size());
 }
 
 bool TableReservation::has_table(TableId id) const {
-  return std::ranges::any_of(entries_,
-                             [&](const Entry& entry) { return entry.tablets.table_id == id; });
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.table != nullptr && entry.tablets.table_id == id;
+  });
 }
 
 bool TableReservation::has_reserved(const TableTablets& tablets) const {
@@ -87,22 +76,6 @@ void TableReservation::discard_subtransaction(SubTransactionId subtransaction_id
   } catch (...) {
     // A rollback cannot fail.
     release_reserved_keys();
-  }
-}
-
-void TableReservation::add_entries(std::span<const TableTablets> tablets, bool is_provisional) {
-  for (const TableTablets& added : tablets) {
-    const auto existing = std::ranges::find_if(
-        entries_, [&](const Entry& entry) { return entry.tablets.contains_tablets(added); });
-    if (existing != entries_.end()) {
-      existing->is_provisional &= is_provisional;
-    } else if (added.table_id && entries_.size() < kMaxEntryCount) {
-      const Result<TableHandle> table = fetch_table(added.table_id, get_commit_timeout());
-      // The commit reports that concurrent DDL has dropped the table.
-      if (!table && table.error().code == ErrorCode::kNotFound) continue;
-      entries_.push_back({added, select_tablets(get_or_throw(table), added.range),
-                          GetCurrentSubTransactionId(), is_provisional});
-    }
   }
 }
 

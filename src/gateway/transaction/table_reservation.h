@@ -2,7 +2,6 @@
 // transaction has locked. That only avoids conflicts: the commit checks those tables in any case.
 #pragma once
 
-#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -33,18 +32,14 @@ class TableReservation {
  public:
   /// Keeps the earlier tablets.
   void reserve_tablets(std::span<const TableTablets> tablets);
-  /// The same, but also replaces the provisional tablets, which last only until the next such call.
-  void reserve_tablets(std::span<const TableTablets> tablets,
-                       std::span<const TableTablets> provisional_tablets);
   /// Call it before waiting for a local lock on the relation. Releases its tablets if they are
   /// reserved without one, because the holders may be waiting for them.
   void release_unlocked_table(Oid relation_id);
-  /// The same for all provisional tablets, before a statement that may lock any table.
-  void release_provisional_tables();
   /// These raise no error. has_reserved is true if the tablets have answered, and are expected to
   /// vote. Their reservation may have lapsed since.
   bool has_reserved(const TableTablets& tablets) const;
   bool is_empty() const { return entries_.empty(); }
+  /// True if has_reserved for any tablets of the table.
   bool has_table(TableId id) const;
   /// Releases the tablets of a subtransaction and all later ones. A writer that takes over one of
   /// their local locks must not wait for this backend, which may need that lock again.
@@ -56,12 +51,8 @@ class TableReservation {
     /// Null if the tablets could not be reserved.
     TableHandle table;
     SubTransactionId subtransaction_id = InvalidSubTransactionId;
-    bool is_provisional = false;
   };
 
-  /// Releases the selected tablets that have a local writer, and are not locked against it.
-  void yield_to_local_writers(const std::function<bool(const Entry&)>& is_selected);
-  void add_entries(std::span<const TableTablets> tablets, bool is_provisional);
   /// The entries from `first_new_index` on are not reserved yet.
   void send_reservation(size_t first_new_index);
 

@@ -45,7 +45,8 @@ void list_implicit_tablets(pb::TableRecord& table) {
 
 bool is_staging_request(const pb::ChangeCatalogRequest& request) {
   return !request.staged_change_indexes().empty() || !request.abandoned_table_ids().empty() ||
-         request.locked_sequence_id() != 0;
+         request.locked_sequence_id() != 0 || request.has_relation_lock() ||
+         !request.released_lock_ids().empty();
 }
 
 void mark_redundant_entries(const pb::MarkRedundantDdlRequest& request,
@@ -631,6 +632,11 @@ Result<void> Catalog::change_tables(const pb::CatalogEntry::ChangeTables& entry)
     ddl_entry.set_locked_sequence_id(request.locked_sequence_id());
     ddl_entry.set_locking_reader_id(request.reader_id());
   }
+  if (request.has_relation_lock()) {
+    *ddl_entry.mutable_relation_lock() = request.relation_lock();
+    ddl_entry.set_locking_reader_id(request.reader_id());
+  }
+  *ddl_entry.mutable_released_lock_ids() = request.released_lock_ids();
   ddl_entry.set_request_id(request.request_id());
   ddl_entry.set_is_staging(is_staging_request(request));
   ddl_entry.set_sql_payload(request.sql_payload());
@@ -720,6 +726,11 @@ Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& reques
     return make_error(ErrorCode::kConflict,
                       "another gateway has used a sequence after this transaction restarted it");
   }
+  if (!holds_relation_locks(request)) {
+    return make_error(
+        ErrorCode::kConflict,
+        "a writer of another gateway has ended a lock while this transaction was idle");
+  }
   if (!request.has_transaction_id()) return {};
   const TransactionId id = convert_from_message(request.transaction_id());
   if (!request.has_expected_position() || request.min_timestamp() == 0 ||
@@ -731,6 +742,17 @@ Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& reques
   return make_error(ErrorCode::kTransactionFenced,
                     "a tablet has aborted the transaction: coordinator_id={} sequence={}",
                     id.coordinator_id, id.sequence);
+}
+
+bool Catalog::holds_relation_locks(const pb::ChangeCatalogRequest& request) const {
+  if (request.required_lock_ids().empty()) return true;
+  std::set<uint64_t> lock_ids;
+  for (const pb::DdlEntry& entry : ddl_log_ | std::views::drop(definition_position_)) {
+    if (entry.has_relation_lock()) lock_ids.insert(entry.request_id());
+    for (const uint64_t lock_id : entry.released_lock_ids()) lock_ids.erase(lock_id);
+  }
+  return std::ranges::all_of(request.required_lock_ids(),
+                             [&](uint64_t lock_id) { return lock_ids.contains(lock_id); });
 }
 
 bool Catalog::has_conflicting_entry(const pb::ChangeCatalogRequest& request) const {
@@ -840,6 +862,7 @@ void Catalog::compact_ddl_log() {
     pb::DdlEntry& entry = ddl_log_[compacted_count_];
     if (changes_definitions(entry)) continue;
     if (std::ranges::any_of(entry.changes(), is_unfinished)) return;
+    if (entry.position() < definition_position_) entry.clear_relation_lock();
     // Unlike Clear, this frees the elements.
     entry.mutable_changes()->DeleteSubrange(0, entry.changes_size());
   }

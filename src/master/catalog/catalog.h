@@ -133,6 +133,7 @@ class Catalog {
 
   Result<void> change_tables(const pb::CatalogEntry::ChangeTables& entry);
   Result<void> check_preconditions(const pb::ChangeCatalogRequest& request) const;
+  bool holds_relation_locks(const pb::ChangeCatalogRequest& request) const;
   /// Requires an expected_position that is in the log.
   bool has_conflicting_entry(const pb::ChangeCatalogRequest& request) const;
   /// Assigns the position. These two return the result of ReusedNames::add_entry.

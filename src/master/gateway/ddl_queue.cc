@@ -8,6 +8,8 @@ namespace {
 /// The claim of a failed gateway delays others this long. A running one renews it four times a
 /// second.
 constexpr Duration kClaimLifetime = std::chrono::seconds(4);
+constexpr Duration kMaxIdleLockDuration = std::chrono::seconds(3);
+constexpr Duration kLockUseRetention = std::chrono::minutes(10);
 
 }  // namespace
 
@@ -17,16 +19,29 @@ DdlQueue::DdlQueue(EventLoop& loop, LeaderGate& gate, CatalogReplica& replica)
 }
 
 void DdlQueue::queue_ddl(const pb::QueueDdlRequest& request, Reply<pb::QueueDdlResponse> reply) {
+  pb::QueueDdlResponse response;
+  if (request.lock_use() != pb::QueueDdlRequest::LOCK_USE_NONE) {
+    response.set_must_wait(track_lock_use(request));
+    return reply(response);
+  }
   const Catalog& catalog = replica_.get_catalog();
   std::erase_if(claims_, [&](const Claim& claim) {
     return claim.expiry_time < loop_.get_monotonic_time() ||
            (request.is_released() && claim.request.claim_id() == request.claim_id()) ||
            catalog.find_ddl_entry(claim.request.commit_request_id()) != nullptr;
   });
-  pb::QueueDdlResponse response;
   response.set_must_wait(!request.is_released() && renew_claim(request));
   response.set_last_position(catalog.get_version());
   reply(response);
+}
+
+bool DdlQueue::track_lock_use(const pb::QueueDdlRequest& request) {
+  const MonotonicTime now = loop_.get_monotonic_time();
+  std::erase_if(lock_use_times_,
+                [&](const auto& entry) { return entry.second + kLockUseRetention < now; });
+  MonotonicTime& time = lock_use_times_.try_emplace(request.claim_id(), now).first->second;
+  if (request.lock_use() == pb::QueueDdlRequest::LOCK_USE_RENEW) time = now;
+  return now < time + kMaxIdleLockDuration;
 }
 
 bool DdlQueue::renew_claim(const pb::QueueDdlRequest& request) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <list>
+#include <map>
 
 #include "master/membership/leader_gate.h"
 #include "protocol/ddl_queue_methods.h"
@@ -30,12 +31,16 @@ class DdlQueue {
   void queue_ddl(const pb::QueueDdlRequest& request, Reply<pb::QueueDdlResponse> reply);
   /// Returns true if the claim must wait.
   bool renew_claim(const pb::QueueDdlRequest& request);
+  /// Returns true if the owner of the locks has been active recently.
+  bool track_lock_use(const pb::QueueDdlRequest& request);
 
   EventLoop& loop_;
   CatalogReplica& replica_;
   /// In the order of arrival. At most one for each session that has begun DDL.
   std::list<Claim> claims_;
   uint64_t commit_count_ = 0;
+  /// By claim, its last renewal of pb::RelationLocks, or else the first query of them.
+  std::map<uint64_t, MonotonicTime> lock_use_times_;
 };
 
 }  // namespace nyala

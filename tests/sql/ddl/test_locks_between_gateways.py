@@ -16,6 +16,12 @@ ALTER_COMMANDS = [
     "DROP IF EXISTS missing",
     "ENABLE ROW LEVEL SECURITY",
 ]
+VIEW_SWITCHES = [
+    ["CREATE OR REPLACE VIEW outer_view AS TABLE source"],
+    ["ALTER VIEW outer_view RENAME TO old", "CREATE VIEW outer_view AS TABLE source"],
+    ["DROP VIEW inner_view CASCADE", "CREATE VIEW outer_view AS TABLE source"],
+    ["DROP VIEW outer_view", "ALTER TABLE source RENAME TO outer_view"],
+]
 MIGRATIONS = [
     *([f"ALTER TABLE t {command}", COPY] for command in ALTER_COMMANDS),
     ["CREATE POLICY everyone ON t USING (true)", COPY],
@@ -26,10 +32,7 @@ MIGRATIONS = [
     ["DROP VIEW outer_view", COPY],
     ["ALTER VIEW outer_view OWNER TO CURRENT_USER", COPY],
     ["ALTER VIEW outer_view ALTER value DROP DEFAULT", COPY],
-    ["CREATE OR REPLACE VIEW outer_view AS TABLE source"],
-    ["ALTER VIEW outer_view RENAME TO old", "CREATE VIEW outer_view AS TABLE source"],
-    ["DROP VIEW inner_view CASCADE", "CREATE VIEW outer_view AS TABLE source"],
-    ["DROP VIEW outer_view", "ALTER TABLE source RENAME TO outer_view"],
+    *VIEW_SWITCHES,
     ["ALTER TABLE t RENAME TO old", "ALTER TABLE source RENAME TO t"],
     ["ALTER TABLE t RENAME TO old", "CREATE TABLE t (id int)"],
     ["ALTER TABLE t RENAME TO old", "CREATE VIEW t AS TABLE source"],
@@ -79,7 +82,9 @@ def insert_row(gateway_pair, writer):
 def test_migration_fails_only_after_concurrent_write(gateway_pair, owner, statements, writer):
     execute_statements(owner, "BEGIN", *statements)
     insert_row(gateway_pair, writer)
-    assert try_statement(owner, "COMMIT") == ("40001" if writer else "COMMIT")
+    # As in PostgreSQL, the lock of a view does not concern the direct writers of its table.
+    is_conflict = writer == "gateway" or (writer and statements not in VIEW_SWITCHES)
+    assert try_statement(owner, "COMMIT") == ("40001" if is_conflict else "COMMIT")
 
 
 @pytest.mark.parametrize("writer", ["gateway", None])
@@ -120,8 +125,6 @@ def test_removal_excludes_writers_from_the_switch_of_a_view(
         ["ALTER TABLE t RENAME TO renamed", "ALTER TABLE renamed RENAME TO t"],
         ["ALTER TABLE t RENAME TO old", "ALTER TABLE source RENAME TO unrelated"],
         ["ALTER TABLE t RENAME value TO renamed"],
-        ["CREATE OR REPLACE VIEW outer_view AS TABLE t"],
-        ["DROP VIEW outer_view", "CREATE VIEW outer_view AS TABLE t"],
     ],
     ids="; ".join,
 )

@@ -199,7 +199,7 @@ def test_writers_do_not_wait_for_unrelated_locks(gateway_pair, owner, statements
 
 
 def test_switched_view_does_not_deadlock_with_a_local_writer(gateway_pair, owner):
-    owner.execute("BEGIN; CREATE OR REPLACE VIEW v AS TABLE other")
+    owner.execute("BEGIN; CREATE OR REPLACE VIEW v AS TABLE other; TABLE t")
     write = gateway_pair.start_statement(
         gateway_pair.open_session(0), "INSERT INTO t VALUES (1, 1)"
     )

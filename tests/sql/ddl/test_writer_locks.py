@@ -52,9 +52,9 @@ REPORT = "CREATE OR REPLACE VIEW v AS SELECT * FROM t WHERE id > 0; CREATE TABLE
         (None, "", SWITCH, "COMMIT"),
         ("SELECT", "", REPORT, "COMMIT"),
         ("SELECT", "", "DROP VIEW v", "COMMIT"),
-        # These views can pass writes, which the commit cannot tell from direct ones.
-        (None, "WITH (security_invoker)", SWITCH, "40001"),
-        ("SELECT, INSERT (id)", "", SWITCH, "40001"),
+        (None, "WITH (security_invoker)", SWITCH, "COMMIT"),
+        ("SELECT, INSERT (id)", "", SWITCH, "COMMIT"),
+        # The commit checks a table that was read behind a locked view, if that can pass writes.
         ("SELECT, INSERT", "", REPORT, "40001"),
     ],
 )
@@ -124,48 +124,42 @@ RECREATION = "CREATE VIEW v AS SELECT id, value FROM other"
 
 @pytest.mark.parametrize("has_write", [False, True])
 @pytest.mark.parametrize(
-    ("statements", "is_switch"),
+    "statements",
     [
-        (f"DROP FUNCTION is_shown CASCADE; {RECREATION}", True),
-        (f"DROP OWNED BY {{role}}; {RECREATION}", True),
-        ("CREATE OR REPLACE VIEW v AS SELECT id, spare AS value, value AS spare FROM t", True),
-        ("CREATE OR REPLACE VIEW base AS SELECT id, spare AS value, value AS spare FROM t", True),
-        ("ALTER VIEW v RENAME value TO old; ALTER VIEW v RENAME spare TO value", True),
-        ("DROP FUNCTION is_shown CASCADE; CREATE VIEW v AS SELECT spare, id, value FROM t", False),
-        ("ALTER VIEW v RENAME spare TO unused", False),
+        f"DROP FUNCTION is_shown CASCADE; {RECREATION}",
+        f"DROP OWNED BY {{role}}; {RECREATION}",
+        "CREATE OR REPLACE VIEW v AS SELECT id, spare AS value, value AS spare FROM t",
+        "CREATE OR REPLACE VIEW base AS SELECT id, spare AS value, value AS spare FROM t",
+        "ALTER VIEW v RENAME value TO old; ALTER VIEW v RENAME spare TO value",
     ],
 )
-def test_indirect_switch_of_a_view_fails_after_a_write(
-    gateway_pair, owner, statements, is_switch, has_write
-):
+def test_indirect_switch_of_a_view_fails_after_a_write(gateway_pair, owner, statements, has_write):
     role = gateway_pair.name
     owner.execute(f"""
         ALTER TABLE t ADD spare int; CREATE VIEW base AS TABLE t; GRANT ALL ON base TO {role};
         CREATE FUNCTION is_shown() RETURNS bool RETURN true;
         CREATE VIEW v AS SELECT * FROM base WHERE is_shown(); ALTER VIEW v OWNER TO {role}
     """)
-    table = gateway_pair.open_table("t")
     owner.execute(f"BEGIN; {statements.format(role=role)}")
-    if has_write:
-        # It returns once the idle transaction's reservation has lapsed.
-        table.insert({"id": [1], "value": [1]})
-    assert try_statement(owner, "COMMIT") == ("40001" if is_switch and has_write else "COMMIT")
+    # The write through the view returns once the idle transaction has lost its lock.
+    gateway_pair.open_session(1).execute(f"INSERT INTO {'v' if has_write else 't'} VALUES (1, 1)")
+    assert try_statement(owner, "COMMIT") == ("40001" if has_write else "COMMIT")
 
 
 @pytest.mark.parametrize("gateway_index", [0, 1])
 @pytest.mark.parametrize(
-    ("backfill", "expected_outcome"),
+    ("backfill", "expected_value"),
     [
-        ("ALTER TABLE t ADD new bigint; UPDATE t SET new = value", "COMMIT"),
+        ("ALTER TABLE t ADD new bigint; UPDATE t SET new = value", 7),
         (
             "UPDATE t SET spare = value + (SELECT 0 FROM t); ALTER TABLE t RENAME spare TO new",
-            "COMMIT",
+            7,
         ),
-        ("ALTER TABLE t ADD new bigint; TABLE t", "40001"),
+        ("ALTER TABLE t ADD new bigint; TABLE t", None),
     ],
 )
 def test_backfill_covers_a_write_after_the_drop_of_a_view(
-    gateway_pair, owner, backfill, expected_outcome, gateway_index
+    gateway_pair, owner, backfill, expected_value, gateway_index
 ):
     owner.execute("ALTER TABLE t ADD spare int; CREATE VIEW v AS TABLE t")
     owner.execute("BEGIN; DROP VIEW v; ALTER TABLE other ADD note text")
@@ -174,8 +168,8 @@ def test_backfill_covers_a_write_after_the_drop_of_a_view(
         {backfill}; ALTER TABLE t RENAME value TO old;
         ALTER TABLE t RENAME new TO value; CREATE VIEW v AS TABLE t
     """)
-    assert try_statement(owner, "COMMIT") == expected_outcome
-    assert try_statement(owner, "SELECT id, value FROM v") == [(1, 7)]
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+    assert try_statement(owner, "SELECT id, value, old FROM v") == [(1, expected_value, 7)]
 
 
 ROTATION = "ALTER TABLE t RENAME TO retired; CREATE TABLE t (LIKE other INCLUDING ALL)"
@@ -212,4 +206,4 @@ def test_later_ddl_does_not_scan_all_dependent_views(owner, change):
     owner.execute("CREATE VIEW unrelated AS SELECT")
     [(last_count,)] = owner.execute(query)
     owner.execute("ROLLBACK")
-    assert 0 < last_count - first_count < view_count
+    assert 0 < first_count <= last_count < first_count + view_count

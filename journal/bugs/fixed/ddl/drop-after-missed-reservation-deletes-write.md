@@ -7,7 +7,7 @@ PostgreSQL makes the write wait, and then stores it in the table of that name in
 
 **Cause.** The commit looked at other schemas only if the tablets had answered the reservation.
 
-**Fix.** It does whenever the reservation was sent. [Two related cases](../../open/unreserved-drop-deletes-write.md) remain.
+**Fix.** It does whenever the reservation was sent. [Two related cases](unreserved-drop-deletes-write.md) remain.
 
 **Cost.** While a table's tablets are unavailable, a block cannot drop it if another schema has its name. `DROP TABLE` outside a block still can.
 

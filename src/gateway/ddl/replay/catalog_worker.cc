@@ -19,6 +19,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/data_directory.h"
 #include "gateway/ddl/checkpoint/checkpointer.h"
+#include "gateway/ddl/remote_locks.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/ddl/replay/log_follower.h"
 #include "gateway/ddl/replay/machine_locales.h"
@@ -203,6 +204,7 @@ void leave_cluster(int, Datum) {
   // The request to exit would interrupt the call.
   ProcDiePending = false;
   cpp_call(LogFollower::leave_cluster);
+  crash_with_remote_locks();
 }
 
 /// True if the masters reject the gateway's credentials or its release.

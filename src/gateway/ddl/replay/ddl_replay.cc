@@ -14,6 +14,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/migration/restored_locks.h"
+#include "gateway/ddl/remote_locks.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/replay/domain_checks.h"
 #include "gateway/ddl/replay/dropped_roles.h"
@@ -49,6 +50,7 @@ struct EntryAttempts {
   /// Of the first error that was not caused by a lock.
   std::optional<Clock::time_point> failure_time;
   bool has_stopped_serving = false;
+  bool has_deadlock = false;
 };
 
 }  // namespace
@@ -129,10 +131,12 @@ void apply_restored_entries(const pb::DdlEntry& entry) {
 }
 
 void apply_entry(const pb::DdlEntry& entry) {
+  if (is_remote_lock(entry)) return hold_remote_lock(entry);
   // The entry is present if it came from this gateway, once its transaction releases the lock.
   if (read_applied_position() >= entry.position()) return;
   acquire_ddl_lock();
   if (read_applied_position() >= entry.position()) return;
+  if (get_replay().attempts->has_deadlock) wait_for_locked_relations();
   entry.restored_entries().empty() ? apply_definitions(entry, entry.position())
                                    : apply_restored_entries(entry);
   record_entry_changes(entry.position());
@@ -142,6 +146,8 @@ void apply_entry(const pb::DdlEntry& entry) {
 ErrorData* try_entry(const pb::DdlEntry& entry) {
   static const TimeoutId lock_timer = RegisterTimeout(USER_TIMEOUT, yield_lock_wait);
   const MemoryContext memory_context = CurrentMemoryContext;
+  // An abort at the top level would release the remote locks.
+  const bool keeps_locks = holds_remote_locks();
   ErrorData* volatile error = nullptr;
   get_session_context().signal_flags.has_replay_yielded = false;
   get_shared_state().must_replay_yield = false;
@@ -150,13 +156,23 @@ ErrorData* try_entry(const pb::DdlEntry& entry) {
                        kYieldIntervalMs);
   PG_TRY();
   {
-    cpp_call([&] { run_transaction([&] { apply_entry(entry); }); });
+    cpp_call([&] {
+      run_transaction([&] {
+        if (keeps_locks) pg_call([] { BeginInternalSubTransaction(nullptr); });
+        apply_entry(entry);
+        if (keeps_locks) pg_call([] { ReleaseCurrentSubTransaction(); });
+      });
+    });
   }
   PG_CATCH();
   {
     MemoryContextSwitchTo(memory_context);
     error = CopyErrorData();
     FlushErrorState();
+    if (keeps_locks && IsSubTransaction()) {
+      while (IsSubTransaction()) RollbackAndReleaseCurrentSubTransaction();
+      CommitTransactionCommand();
+    }
     AbortOutOfAnyTransaction();
     cpp_call(restore_worker_role);
   }
@@ -211,6 +227,7 @@ ReplayOutcome replay_entry(const pb::DdlEntry& entry, const std::function<void()
     return ReplayOutcome::kApplied;
   }
   const bool has_yielded = get_session_context().signal_flags.has_replay_yielded;
+  attempts->has_deadlock |= error->sqlerrcode == ERRCODE_T_R_DEADLOCK_DETECTED;
   const bool is_blocked = has_yielded || error->sqlerrcode == ERRCODE_T_R_DEADLOCK_DETECTED;
   const bool is_transient = is_transient_error(error->sqlerrcode);
   const bool is_own_entry = has_yielded && !shared_state.must_replay_yield;

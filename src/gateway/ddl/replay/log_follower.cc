@@ -8,6 +8,7 @@
 #include "gateway/catalog/history/change_log.h"
 #include "gateway/connection_limit.h"
 #include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/remote_locks.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/primary_claim.h"
@@ -28,6 +29,7 @@ constexpr auto kMasterTimeout = 3s;
 /// Of the requests whose responses are not needed.
 constexpr auto kReportTimeout = 300ms;
 constexpr auto kProgressInterval = 1s;
+constexpr std::chrono::milliseconds kLockPollInterval = 250ms;
 
 void record_timestamps(const pb::ReadDdlLogResponse& response) {
   std::vector<EntryTimestamps> entries;
@@ -75,7 +77,8 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   request.set_after_position(shared_state.applied_position);
   request.set_stamped_position(get_stamped_position());
   request.set_gateway_generation(received_generation_);
-  request.set_wait_ms(wait_time.count());
+  request.set_wait_ms(
+      (holds_remote_locks() ? std::min(wait_time, kLockPollInterval) : wait_time).count());
   add_primary_claim(request);
   *request.mutable_session_counts() = count_sessions();
   request.set_applied_request_id(get_registration().applied_request_id);
@@ -95,9 +98,11 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
         load_restored_parts(get_backend_client(), entry, [this] { report_progress(); }));
   LogProgress progress;
   for (const pb::DdlEntry& entry : response.entries()) {
-    if (changes_definitions(entry)) {
+    if (changes_definitions(entry) || is_remote_lock(entry)) {
       last_outcome_ = replay_entry(entry, [this] { report_progress(); });
       if (last_outcome_ != ReplayOutcome::kApplied) break;
+    }
+    if (changes_definitions(entry)) {
       announce_catalog_change();
       get_registration().record_definitions(entry.position());
       progress.has_changed_definitions = true;
@@ -116,7 +121,9 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     if (entry.request_id() != 0) get_registration().applied_request_id = entry.request_id();
     get_registration().applied_commits.add_commit({entry.commit_timestamp()});
     shared_state.applied_position = entry.position();
+    release_ended_locks(entry);
   }
+  if (last_outcome_ == ReplayOutcome::kApplied) break_idle_locks();
   if (progress.has_changed_definitions) run_transaction(refresh_session_roles);
   if (last_outcome_ != ReplayOutcome::kFailed) publish_generation(response);
   progress.is_current = shared_state.applied_position >= response.last_position();

@@ -45,44 +45,6 @@ extern "C" {
 namespace nyala {
 namespace {
 
-/// `elements` are those of a table, or the constraints of a column.
-bool has_foreign_key(const List* elements) {
-  foreach_ptr(Node, element, elements) {
-    if (IsA(element, Constraint) && castNode(Constraint, element)->contype == CONSTR_FOREIGN)
-      return true;
-    if (IsA(element, ColumnDef) && has_foreign_key(castNode(ColumnDef, element)->constraints))
-      return true;
-  }
-  return false;
-}
-
-/// True if `statement` can reuse the name of a dropped view, and locks no other table against
-/// writes.
-bool keeps_provisional_tables(Node* statement) {
-  if (IsA(statement, CreateStmt)) {
-    const CreateStmt* creation = castNode(CreateStmt, statement);
-    return creation->inhRelations == NIL && !has_foreign_key(creation->tableElts);
-  }
-  return IsA(statement, ViewStmt) || IsA(statement, RenameStmt) ||
-         IsA(statement, CreateTableAsStmt);
-}
-
-/// Returns the relations, possibly views, whose name or column name `statement` can free or give
-/// another query. Omits those that it drops.
-std::vector<Oid> list_displaced_relations(Node* statement) {
-  const RangeVar* name = nullptr;
-  if (IsA(statement, ViewStmt) && castNode(ViewStmt, statement)->replace) {
-    name = castNode(ViewStmt, statement)->view;
-  } else if (IsA(statement, RenameStmt)) {
-    name = castNode(RenameStmt, statement)->relation;
-  } else if (IsA(statement, AlterObjectSchemaStmt)) {
-    name = castNode(AlterObjectSchemaStmt, statement)->relation;
-  }
-  if (name == nullptr) return {};
-  const Oid id = pg_call([&] { return RangeVarGetRelid(name, NoLock, /*missing_ok=*/true); });
-  return OidIsValid(id) ? std::vector{id} : std::vector<Oid>();
-}
-
 Node* find_cluster_statement() { return get_statement_context().ddl.cluster_statement; }
 
 [[noreturn]] void throw_temporary_object_error() {
@@ -300,8 +262,6 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (find_cluster_statement() != nullptr) throw_unsupported("DDL cannot run inside other DDL");
   check_type_references(statement);
   check_collations(statement);
-  if (!keeps_provisional_tables(statement))
-    get_transaction().get_reservation().release_provisional_tables();
   wait_for_table_users(statement);
   begin_ddl(removes_only_rows(statement));
   check_owner_statement(statement);
@@ -313,12 +273,10 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   const bool has_quota = has_log_quota();
   const std::optional<ProbeResult> probe =
       probe_without_temporary_relations(planned, logged.text, run_planned);
-  std::vector<Oid> displaced_ids = list_displaced_relations(statement);
   const CommandId first_command_id = advance_command_id();
   const auto run_checked_statement = [&] {
     const NestedContext context;
     context->ddl.captured_statement = &logged;
-    context->ddl.dropped_view_ids = &displaced_ids;
     run_without_temporary_objects(statement, logged.text,
                                   [&] { run_cluster_statement(statement, run_statement); });
   };
@@ -337,8 +295,8 @@ void run_logged_statement(PlannedStmt* planned, const char* query_string,
   if (advance_command_id() != first_command_id && !removes_only_rows(statement)) {
     if (has_quota) charge_log_quota(logged);
     record_statement(std::move(logged));
-    for (const Oid relation_id : displaced_ids) get_writer_locks().add_view_lock(relation_id);
   }
+  get_writer_locks().add_view_locks();
   get_writer_locks().exclude_writers();
   run_scheduled_restarts();
   if (restarts_sequences) restart_owned_sequences(castNode(TruncateStmt, statement));
@@ -383,10 +341,6 @@ void check_object_change(ObjectAccessType access, Oid class_id, Oid object_id, i
   } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
              !is_catalog_worker() && OidIsValid(find_partition_parent(object_id))) {
     cpp_call([&] { check_partition_drop(find_cluster_statement(), object_id); });
-  } else if (access == OAT_DROP && class_id == RelationRelationId && column_number == 0 &&
-             get_statement_context().ddl.dropped_view_ids != nullptr &&
-             get_rel_relkind(object_id) == RELKIND_VIEW) {
-    cpp_call([&] { get_statement_context().ddl.dropped_view_ids->push_back(object_id); });
   } else if (access == OAT_POST_CREATE && find_cluster_statement() == nullptr &&
              !is_catalog_worker() &&
              !static_cast<const ObjectAccessPostCreate*>(argument)->is_internal) {
