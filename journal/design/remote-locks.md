@@ -24,6 +24,9 @@ Every other catalog worker takes them as `ShareLock`, which blocks no reader, an
 | A remote lock beside a reservation | A writer that waits for the reservation keeps its locks, so the usual backfill and switch would deadlock with it. The view then counts as a lock of its table instead, as before cluster version 7 |
 | Never release the lock of a living owner | That is PostgreSQL's behavior, but the manual promises that an idle block delays other gateways for 3 s |
 
+**`LOCK TABLE`** needs no remote lock. It reserves its tables, and records a change without effect, so the commit checks them and conflicts with all other DDL. That serializes unrelated
+holders, and `SHARE` holders too. Compatible modes would need shared reservations and concurrent DDL transactions on one gateway.
+
 **Wrong guess.** The estimate was 900 deleted lines for 500 new ones. The searches through views, columns and schemas, the provisional reservations and the detection of backfills are gone.
 But the reservations, the DDL queue and the priorities serve native writers and concurrent DDL, and an unfinalized cluster still needs to know the table behind a view.
 

@@ -5,6 +5,7 @@
 #include "gateway/context/statement_context.h"
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/ddl/statement/ddl_statement.h"
+#include "gateway/ddl/statement/lock_statement.h"
 #include "gateway/ddl/statement/materialized_views.h"
 #include "gateway/ddl/statement/statement_policy.h"
 #include "gateway/ddl/table/create_table_as.h"
@@ -76,8 +77,8 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       // These precede the statements of a dump that they examine.
       check_dump_cursor, skip_restored_primary_key,
       // Each of these handles other statements, so their order does not matter.
-      run_copy_statement, discard_sequence_state, run_ddl_statement, run_snapshot_statement,
-      check_notification_statement, run_in_postgres>(call);
+      run_copy_statement, discard_sequence_state, run_lock_statement, run_ddl_statement,
+      run_snapshot_statement, check_notification_statement, run_in_postgres>(call);
 }
 
 }  // namespace

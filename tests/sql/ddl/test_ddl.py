@@ -64,7 +64,6 @@ REFUSED_STATEMENTS = [
     "ALTER DATABASE nyala SET work_mem FROM CURRENT",
     "ALTER SYSTEM SET work_mem = '1MB'",
     "DROP TABLE t, scratch",
-    "LOCK TABLE t",
     "VACUUM FULL t",
     "SELECT lo_create(0)",
 ]

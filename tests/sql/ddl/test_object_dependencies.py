@@ -83,18 +83,6 @@ def test_a_cascading_column_drop_updates_the_rules_of_other_tables(cluster, sess
     assert try_statement(session, "TABLE items") == [(1, None)]
 
 
-def test_a_temporary_view_does_not_allow_locking_its_table(session):
-    session.execute("""
-        CREATE TABLE orders (id int PRIMARY KEY); CREATE TEMPORARY TABLE scratch (id int);
-        CREATE TEMPORARY VIEW direct AS TABLE orders;
-        CREATE TEMPORARY VIEW nested AS SELECT FROM scratch WHERE id IN (TABLE direct);
-        CREATE TEMPORARY VIEW local AS TABLE scratch
-    """)
-    for view, expected in [("direct", "0A000"), ("nested", "0A000"), ("local", "LOCK TABLE")]:
-        with session.transaction(force_rollback=True):
-            assert try_statement(session, f"LOCK TABLE {view}") == expected
-
-
 def test_the_objects_of_a_dropped_table_block_no_native_drop(create_cluster):
     cluster = create_cluster(masters=1, tservers=1)
     cluster.open_connection().execute("""

@@ -38,8 +38,6 @@ const char* get_rejection_hint(Node* statement) {
       return "A cluster has one database. Use schemas to separate tables.";
     case T_AlterSystemStmt:
       return "Put the setting in custom.conf in the gateway's directory and restart the gateway.";
-    case T_LockStmt:
-      return "A lock would not exclude other gateways or native clients.";
     default:
       return "docs/reference/sql-reference.md lists the supported statements.";
   }
@@ -342,13 +340,8 @@ bool is_session_statement(Node* statement) {
       }
       return true;
     }
-    case T_LockStmt: {
-      const LockStmt* lock = castNode(LockStmt, statement);
-      foreach_node(RangeVar, name, lock->relations) {
-        if (lock->mode > RowExclusiveLock && !locks_only_temporary_relations(name)) return false;
-      }
+    case T_LockStmt:
       return true;
-    }
     default:
       return is_temporary_statement(statement);
   }
@@ -439,6 +432,13 @@ void omit_temporary_schemas(const UtilityCall& call, NextStep<UtilityCall> run_n
   PlannedStmt* planned = castNode(PlannedStmt, copyObjectImpl(call.planned));
   restrict_revocation(planned->utilityStmt);
   run_next(call.replace_statement(planned));
+}
+
+bool needs_cluster_lock(const LockStmt* statement) {
+  foreach_node(RangeVar, name, statement->relations) {
+    if (statement->mode > RowExclusiveLock && !locks_only_temporary_relations(name)) return true;
+  }
+  return false;
 }
 
 void wait_for_table_users(Node* statement) {

@@ -30,4 +30,7 @@ void wait_for_table_users(Node* statement);
 /// DDL that it relied on is in force, or throws SQLSTATE 40003.
 void wait_for_earlier_ddl(Node* statement);
 
+/// False if the lock excludes only DDL that takes its own, or concerns only temporary relations.
+bool needs_cluster_lock(const LockStmt* statement);
+
 }  // namespace nyala

@@ -1,0 +1,89 @@
+#include "gateway/ddl/statement/lock_statement.h"
+
+#include <algorithm>
+
+#include "gateway/catalog/relation_table.h"
+#include "gateway/catalog/table_cache.h"
+#include "gateway/ddl/ddl_transaction.h"
+#include "gateway/ddl/statement/statement_policy.h"
+#include "gateway/postgres/sql_execution.h"
+#include "gateway/transaction/commit_settings.h"
+#include "gateway/transaction/gateway_transaction.h"
+#include "gateway/transaction/relation_locks.h"
+#include "gateway/transaction/table_reads.h"
+
+extern "C" {
+#include <catalog/namespace.h>
+#include <storage/lmgr.h>
+}
+
+namespace nyala {
+namespace {
+
+// These require C++ mode.
+
+void acquire_ddl_turn(const LockStmt* statement, std::span<const Oid> relation_ids) {
+  if (statement->nowait) {
+    return run_with_local_settings([] {
+      set_setting("lock_timeout", "1ms");
+      begin_ddl();
+    });
+  }
+  // This wait would otherwise delay all DDL of the gateway.
+  for (const Oid relation_id : relation_ids) {
+    LOCKTAG tag;
+    SET_LOCKTAG_RELATION(tag, MyDatabaseId, relation_id);
+    pg_call([&] { WaitForLockers(tag, statement->mode, false); });
+  }
+  begin_ddl();
+}
+
+std::vector<Oid> list_named_relations(const LockStmt* statement) {
+  std::vector<Oid> relation_ids;
+  foreach_node(RangeVar, name, statement->relations) {
+    relation_ids.push_back(pg_call([&] { return RangeVarGetRelid(name, NoLock, false); }));
+    if (relation_ids.back() < FirstNormalObjectId)
+      throw_unsupported("a system catalog cannot be locked against other gateways");
+  }
+  return relation_ids;
+}
+
+void lock_tables(std::span<const Oid> relation_ids) {
+  std::vector<TableTablets> tables;
+  for (const Oid id : relation_ids) {
+    if (pg_call([&] { return is_nyala_relation(id); }) && get_table_id(id))
+      tables.push_back({id, get_table_id(id)});
+  }
+  if (tables.empty()) return;
+  record_change_without_effect(tables.front().relation_id);
+  std::erase_if(tables,
+                [](const auto& table) { return !is_locked_against_writes(table.relation_id); });
+  get_transaction().get_reservation().reserve_tablets(tables);
+  for (const TableTablets& table : tables) {
+    require_unchanged_table(table.relation_id,
+                            get_or_throw(open_cached_table(table.table_id, get_commit_timeout())));
+  }
+}
+
+}  // namespace
+
+void run_lock_statement(const UtilityCall& call, NextStep<UtilityCall> run_next) {
+  if (!IsA(call.get_statement(), LockStmt)) return run_next(call);
+  const LockStmt* statement = castNode(LockStmt, call.get_statement());
+  if (!cpp_call([&] { return needs_cluster_lock(statement); })) return run_next(call);
+  RequireTransactionBlock(call.context == PROCESS_UTILITY_TOPLEVEL, "LOCK TABLE");
+  cpp_call([&] {
+    acquire_ddl_turn(statement, list_named_relations(statement));
+    const std::vector<Oid> earlier_ids = list_locked_relations();
+    pg_call([&] { run_next(call); });
+    // The lock of a view extends to its tables.
+    std::vector<Oid> relation_ids = list_named_relations(statement);
+    for (const Oid id : list_locked_relations()) {
+      if (!std::ranges::contains(earlier_ids, id)) relation_ids.push_back(id);
+    }
+    lock_tables(relation_ids);
+    release_idle_ddl_lock();
+  });
+}
+
+}  // namespace nyala
