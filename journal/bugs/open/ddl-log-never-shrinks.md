@@ -32,6 +32,13 @@ A review found that this limit omitted TOAST tables, so that 1 GiB of comments o
 sequence, or a table that replaces another. They also get the runs that begin before a
 gateway's start, or at a state that lasted too briefly for a digest.
 
+**A logical snapshot** would let the masters truncate the log. It was not built, and no code was tried. From reading the code, it needs these steps, of which only the last changes anything for users:
+
+1. Write the catalog as log entries, in dependency order. They must keep the numbers of dropped columns, the stored texts of enum values, the IDs of sequences and tables, and the change log of historical reads.
+2. Compare the snapshot's replay with the full one. The digest above includes OIDs, so it cannot serve.
+3. Store what the masters derive from old entries: `ReusedNames`, `find_last_change`, the commit timestamps of transactions, and the facts of Kafka's `TableHistory`. The alternative is to keep each entry without its statements.
+4. After finalization, replace the entries before the snapshot, and make starting gateways and backups begin there.
+
 **Test:** `tests/sql/ddl/test_redundant_ddl.py`. For the remainder, `tests/known_bugs/test_ddl_log_never_shrinks.py` is expected to fail.
 
 **Replay time.** Without a checkpoint, 1,000 entries other than `TRUNCATE` and changes of range partitions take about 1.5 s. After a restore, that is about 3 ms per created and dropped table.
