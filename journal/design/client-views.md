@@ -55,7 +55,7 @@ One machine of 32 cores, otherwise idle. `dense` with 12 million rows and the po
 | After a split, a change to an inherited block that no scan has read ends the feed | Let `read_changes` load the block's key filter |
 | A statement that changes over 262,144 rows on one server rebuilds every view of its table, on every gateway | Read such a step in parts |
 | Each view loads its own margins, and a feed carries rows that no view selects | Share margins, and send the views' common bounds with each round |
-| The first scan of a value of a first-rows view waits for a round and then for its load | Start the load at once if the value is known to be absent |
+| The first scan of a value of a first-rows view waits for a round and then for its load | [Done](portal-loads.md) |
 | A gateway exports no metric of its views | Publish `ClientStatistics` through the shared state |
 | Followers' pages for the feed's columns are warmed only by other scans | Repeat some rounds on followers |
 | Variance, text extremes and sums of intervals have no retractable state | |

@@ -71,6 +71,6 @@ Meanwhile only a scan of 8 whole blocks or over 1,024 located rows starts or ext
 
 ## What remains
 
-- A copied row is not pruned by the current N-th row, which would save about half of a top N of rank 100 to 1,000. Tasks of rows of similar age, with their blocks' statistics, would allow it.
+- A copied row was not pruned by the current N-th row. [It is now](portal-loads.md), and a view's loads no longer use the copies.
 - The plans of one batch share their snapshots, but each opens its own directories and decides the same time window again. That is about a quarter of the cheapest lookups.
 - A cold lookup reads its chunks one rowset after another. [A global index](global-index.md) is the answer for tables whose index exceeds the memory.

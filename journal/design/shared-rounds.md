@@ -51,6 +51,8 @@ Each figure is from 2 to 4 s on an otherwise idle machine, in CPU µs per query.
 
 ## What remains
 
+Since then, a feed's rounds and the batches [share their packets](portal-loads.md).
+
 - **A round costs its thread about 1.5 ms** with 60 servers, of which sending is a third. At 3,300 queries/s the busiest scan thread, which runs both a feed's rounds and the batches, was 70 to 75% busy.
   One request per server for both, or one cached assignment of tablets to servers, would reduce that. So would a longer interval.
 - All aggregations and top-N scans of one table use one thread, however many CPUs the gateway has.
