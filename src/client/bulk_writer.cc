@@ -98,6 +98,8 @@ class ThreadedBulkWriter : public BulkWriter {
 
   void run_thread(const std::string& session_name) {
     Context context(*environment_, options_.client);
+    // A takeover would gain a load little, and would end the builds of all tablets of that leader.
+    context.servers.set_silence_handler([](client_internal::RemoteServer&) {});
     BulkSender sender(context, table_,
                       session_name.empty() ? context.writes.create_session({})
                                            : context.writes.create_fencing_session(session_name),

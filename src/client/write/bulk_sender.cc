@@ -17,6 +17,7 @@ constexpr size_t kMaxEntryBytes = 256 << 10;
 /// Beyond 3,072 tablets, the entries shrink instead.
 constexpr size_t kMaxDefaultMemoryBytes = 384 << 20;
 constexpr size_t kMaxRowCountBytes = 5;
+constexpr size_t kMinStaggeredTabletCount = 256;
 /// A full rowset of typical rows, compressed.
 constexpr size_t kMaxFileBytesPerTablet = 40 << 20;
 
@@ -101,6 +102,16 @@ Result<void> BulkSender::add_rows(const EncodedBatch& batch) {
   return {};
 }
 
+// Hashing fills the entries of all tablets at the same time, and that burst would fill the links'
+// queues. So the first ones have different sizes.
+size_t BulkSender::choose_entry_bytes(uint32_t tablet_index) {
+  if (std::exchange(buffers_[tablet_index].has_had_entry, true) ||
+      buffers_.size() < kMinStaggeredTabletCount) {
+    return entry_bytes_;
+  }
+  return entry_bytes_ * (tablet_index + 1) / buffers_.size();
+}
+
 void BulkSender::append_row(uint32_t tablet_index, const EncodedBatch& batch,
                             std::string_view row) {
   TabletBuffer& buffer = buffers_[tablet_index];
@@ -109,7 +120,7 @@ void BulkSender::append_row(uint32_t tablet_index, const EncodedBatch& batch,
   const size_t max_added_bytes = batch.encoded_spec.size() + row.size() + 2 * kMaxRowCountBytes;
   if (entry.operations.size() + max_added_bytes > entry.charged_bytes) {
     finish_entry(tablet_index, /*is_full=*/true);
-    entry.charged_bytes = std::max(entry_bytes_, max_added_bytes);
+    entry.charged_bytes = std::max(choose_entry_bytes(tablet_index), max_added_bytes);
     entry.operations.reserve(entry.charged_bytes);
     buffered_bytes_ += entry.charged_bytes;
     ++unsent_entry_count_;

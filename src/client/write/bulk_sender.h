@@ -65,6 +65,7 @@ class BulkSender {
     std::deque<BulkEntry> full_entries;
     /// Those, and the entries in the pipeline.
     size_t unfinished_count = 0;
+    bool has_had_entry = false;
   };
 
   struct ServerQueue {
@@ -74,6 +75,7 @@ class BulkSender {
   };
 
   void set_routes(RoutesHandle routes);
+  size_t choose_entry_bytes(uint32_t tablet_index);
   void append_row(uint32_t tablet_index, const EncodedBatch& batch, std::string_view row);
   static void finish_run(TabletBuffer& buffer);
   /// An entry that is not `is_full` starts no file.

@@ -13,24 +13,6 @@ constexpr size_t kStepBytes = 4 << 20;
 
 }  // namespace
 
-Result<void> check_load_tablet(const Tablet* tablet) {
-  if (tablet == nullptr || !tablet->get_replica().is_leader())
-    return make_error(ErrorCode::kNotLeader, "this server does not lead the tablet");
-  const StateSummary& summary = tablet->get_summary();
-  const ReplicaStatus status = tablet->get_replica().get_status();
-  if (!tablet->has_applied_earlier_terms())
-    return make_error(ErrorCode::kReplicaLagging, "the leader has yet to apply earlier entries");
-  // The flush of a split must not wait for a build, and the successors would reject it.
-  if (summary.close_time != kMaxTimestamp || tablet->is_split_expected() ||
-      status.has_pending_configuration ||
-      !std::ranges::all_of(status.progress, &MemberProgress::is_caught_up)) {
-    return make_error(ErrorCode::kUnavailable,
-                      "tablet_id={} is closing, changes its members or has one that lags",
-                      status.tablet_id);
-  }
-  return {};
-}
-
 void BuildJob::start_job(const BuildContext& context, Tablet& tablet,
                          std::vector<LoadRowsRequest> writes, Callbacks callbacks) {
   const auto job =

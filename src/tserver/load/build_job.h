@@ -18,9 +18,6 @@ struct BuildContext {
   LoadFileTransfer& transfer;
 };
 
-/// Returns kNotLeader, or kUnavailable if a file could not reach every member at present.
-Result<void> check_load_tablet(const Tablet* tablet);
-
 /// Thread ownership: the event loop, except for the steps of write_file.
 class BuildJob : public std::enable_shared_from_this<BuildJob> {
  public:

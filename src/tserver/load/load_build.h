@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "protocol/load_protocol.h"
@@ -42,6 +43,8 @@ struct LoadBuild {
   std::shared_ptr<const TabletDescriptor> descriptor;
   MonotonicTime creation_time;
   MonotonicTime last_write_time;
+  /// Set once it has waited for a member that is not ready.
+  std::optional<MonotonicTime> member_deadline;
   /// It takes no further write.
   bool is_sealed = false;
   /// In the order of their arrival. A running job has taken them.

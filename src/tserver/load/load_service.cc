@@ -23,6 +23,24 @@ constexpr size_t kMaxBuildWriteCount = 16'384;
 /// build waits until it has the age of kMaxOpenDuration.
 constexpr size_t kDelayMergeBacklog = 24;
 
+/// A leader has lagging members for a moment after each election, and after each stall of one.
+constexpr Duration kMaxMemberWait = 3s;
+
+Result<void> check_leader(const Tablet* tablet) {
+  if (tablet == nullptr || !tablet->get_replica().is_leader())
+    return make_error(ErrorCode::kNotLeader, "this server does not lead the tablet");
+  // The successors of a split would not get the file.
+  if (tablet->get_summary().close_time == kMaxTimestamp && !tablet->is_split_expected()) return {};
+  return make_error(ErrorCode::kUnavailable, "tablet_id={} is closing", tablet->get_tablet_id());
+}
+
+/// False if a file could not reach every member at present.
+bool are_members_ready(const Tablet& leader) {
+  const ReplicaStatus status = leader.get_replica().get_status();
+  return leader.has_applied_earlier_terms() && !status.has_pending_configuration &&
+         std::ranges::all_of(status.progress, &MemberProgress::is_caught_up);
+}
+
 Error make_resend_error(std::string_view reason) {
   return {ErrorCode::kReplicaLagging, fmt::format("the write must be sent again: {}", reason)};
 }
@@ -113,8 +131,10 @@ Result<void> LoadService::check_write(const Tablet& tablet, const LoadRowsReques
 Result<BuildId> LoadService::add_write(LoadRowsRequest request) {
   const TabletId tablet_id = request.write.tablet_id;
   const Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
-  RETURN_IF_ERROR(check_load_tablet(tablet));
+  RETURN_IF_ERROR(check_leader(tablet));
   RETURN_IF_ERROR(check_write(*tablet, request));
+  if (!tablets_.contains(tablet_id) && !are_members_ready(*tablet))
+    return std::unexpected(make_resend_error("a member is not ready"));
   const Term term = tablet->get_replica().get_term();
   TabletBuilds& state = tablets_.try_emplace(tablet_id, term).first->second;
   if (state.builds.empty() && state.term != term) state = {term};
@@ -217,7 +237,7 @@ void LoadService::poll_builds() {
     if (state.builds.empty()) continue;
     const Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
     LoadBuild& build = state.builds.back();
-    if (std::exchange(state.awaits_merges, false)) ready_tablets_.push_back(tablet_id);
+    if (std::exchange(state.is_delayed, false)) ready_tablets_.push_back(tablet_id);
     if (tablet == nullptr || !tablet->get_replica().is_leader() ||
         tablet->get_replica().get_term() != state.term) {
       fail_builds(tablet_id, {ErrorCode::kNotLeader, "the leader has changed"});
@@ -295,16 +315,22 @@ void LoadService::start_job(TabletId tablet_id, TabletBuilds& state) {
   remove_absent_clients(tablet_id, state);
   LoadBuild& build = state.builds.front();
   Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
-  if (const Result<void> valid = check_load_tablet(tablet); !valid)
+  if (const Result<void> valid = check_leader(tablet); !valid)
     return fail_builds(tablet_id, valid.error());
   if (tablet->get_descriptor() != build.descriptor)
     return fail_builds(tablet_id, {ErrorCode::kSchemaMismatch, "the schema has changed"});
   if (build.size_bytes < limits_.min_build_bytes || build.writes.empty())
     return fail_builds(tablet_id, {ErrorCode::kUnavailable, "the build is too small for a file"});
-  state.awaits_merges =
-      tablet->get_store()->get_status().merge_backlog >= kDelayMergeBacklog &&
-      context_.target.loop.get_monotonic_time() - build.creation_time < kMaxOpenDuration;
-  if (state.awaits_merges) return;
+  const MonotonicTime now = context_.target.loop.get_monotonic_time();
+  if (!are_members_ready(*tablet)) {
+    if (!build.member_deadline) build.member_deadline = now + kMaxMemberWait;
+    state.is_delayed = now < *build.member_deadline;
+    if (state.is_delayed) return;
+    return fail_builds(tablet_id, {ErrorCode::kUnavailable, "a member is not ready"});
+  }
+  state.is_delayed = tablet->get_store()->get_status().merge_backlog >= kDelayMergeBacklog &&
+                     now - build.creation_time < kMaxOpenDuration;
+  if (state.is_delayed) return;
   state.is_running = true;
   ++running_count_;
   running_bytes_ += build.size_bytes;
@@ -327,7 +353,6 @@ void LoadService::finish_job(TabletId tablet_id, const Result<Timestamp>& result
   if (result) {
     ready_tablets_.push_back(tablet_id);
   } else {
-    spdlog::info("tablet {}: a load file was not attached: {}", tablet_id, result.error());
     const bool is_unknown = result.error().code == ErrorCode::kOutcomeUnknown;
     fail_builds(tablet_id, is_unknown ? make_resend_error(result.error().message) : result.error());
   }
@@ -339,6 +364,10 @@ void LoadService::finish_build(TabletId tablet_id, LoadBuild build,
                                const Result<Timestamp>& result) {
   held_bytes_ -= build.held_bytes;
   if (!build.is_sealed) open_bytes_ -= build.held_bytes;
+  if (!result && build.size_bytes >= limits_.min_build_bytes) {
+    spdlog::info("tablet {}: {} rows of a load were not attached: {}", tablet_id, build.row_count,
+                 result.error());
+  }
   (result ? attached_rows_ : returned_rows_).Increment(static_cast<double>(build.row_count));
   if (result) metrics_.written_rows.Increment(static_cast<double>(build.row_count));
   FinishedBuild finished{result, {}, context_.target.loop.get_monotonic_time() + kResultLifetime};

@@ -44,7 +44,8 @@ class LoadService {
     /// Only the last may be open, and only the first may be running.
     std::list<LoadBuild> builds;
     bool is_running = false;
-    bool awaits_merges = false;
+    /// The next poll tries to start the first build again.
+    bool is_delayed = false;
     /// Of each client's last write in a build that has not failed.
     std::map<ClientId, uint64_t> last_sequences;
   };

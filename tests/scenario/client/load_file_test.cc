@@ -213,6 +213,22 @@ TEST_F(LoadFileTest, writes_rows_while_a_member_is_down_or_full) {
   expect_counts(make_counts(0, 3000, 1));
 }
 
+TEST_F(LoadFileTest, keeps_its_build_while_a_follower_is_paused_briefly) {
+  start_cluster(make_count_table(1));
+  Loader& loader = start_loader();
+  load_rows(loader, make_increments(0, 1000));
+  get_simulation().run_for(100ms);
+  SimulatedMachine& follower = find_follower().get_machine();
+  follower.set_paused(true);
+  get_simulation().run_for(1200ms);
+  load_rows(loader, make_increments(1000, 2000));
+  loader.sender->flush_rows();
+  get_simulation().run_for(500ms);
+  follower.set_paused(false);
+  finish_load(loader);
+  EXPECT_EQ(count_attached_rows(), 2000);
+}
+
 TEST_F(LoadFileTest, omits_the_rows_of_a_loader_that_has_ended) {
   start_cluster(make_count_table(1));
   Loader& ended = start_loader();
