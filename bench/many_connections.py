@@ -6,6 +6,7 @@ from when a query was due. The second half of the run is reported.
 
 import argparse
 import re
+import signal
 import statistics
 import subprocess
 import tempfile
@@ -18,6 +19,8 @@ from interface_rates import make_assertion, run_cluster
 ROW_COUNT = 1_000_000
 DEPOT_COUNT = 500
 THREADS_PER_GATEWAY = 4
+# The time limit of pgbench includes its logins, so its alarm signal is sent explicitly.
+MAX_SECONDS = 3600
 SCRIPTS = {
     "lookup.sql@9": (
         f"\\set key random(1, {ROW_COUNT})\nSELECT * FROM trucks WHERE id = :key \\gset\n"
@@ -57,7 +60,7 @@ def read_latencies(directory: Path, start_time: float, end_time: float) -> list[
 def run_queries(options: argparse.Namespace, directory: Path, dsns: list[str], pid: int) -> None:
     connection_count = -(-options.connections // len(dsns))
     command = ["pgbench", "-n", "-Mprepared", "--log", f"--log-prefix={directory}/log"]
-    command += [f"-c{connection_count}", f"-j{THREADS_PER_GATEWAY}", f"-T{options.seconds}"]
+    command += [f"-c{connection_count}", f"-j{THREADS_PER_GATEWAY}", f"-T{MAX_SECONDS}"]
     command.append(f"-R{options.rate / len(dsns)}")
     for name, script in SCRIPTS.items():
         (directory / name.partition("@")[0]).write_text(script)
@@ -72,9 +75,12 @@ def run_queries(options: argparse.Namespace, directory: Path, dsns: list[str], p
     print(f"{options.connections} connections opened in {connect_time - start_time:.0f} s")
     time.sleep(options.seconds / 3)
     print(f"{read_private_bytes(pid) / connection_count / 1e6:.1f} MB per connection")
+    time.sleep(max(connect_time + options.seconds - time.time(), 0))
+    for process in processes:
+        process.send_signal(signal.SIGALRM)
     if any([process.wait() for process in processes]):
         raise RuntimeError("a query has failed or given a wrong answer")
-    interval = (connect_time + options.seconds / 2, connect_time + options.seconds * 0.9)
+    interval = (connect_time + options.seconds / 2, connect_time + options.seconds)
     latencies = read_latencies(directory, *interval)
     percentiles = statistics.quantiles(latencies, n=100)
     print(
