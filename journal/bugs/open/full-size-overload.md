@@ -9,6 +9,6 @@
 
 **Cause.** Not traced. The servers' cores were a third idle. The portal's indexes had no row numbers, and its lookups read the disk.
 
-**Fix.** None was built.
+**Fix.** [Overload control in the client](../../design/overload-control.md) rejects the excess lookups in the simulator.
 
 **Test.** None. One machine with 8 heavy queries only doubles the p99.
