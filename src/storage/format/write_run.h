@@ -44,6 +44,9 @@ struct SectionLocation {
 };
 
 struct RunSection {
+  /// In `rows`: the record sets the deletion flag.
+  static constexpr uint16_t kDeletionBit = 0x8000;
+
   uint32_t block_index = 0;
   SectionLocation location;
   Timestamp last_timestamp;

@@ -156,6 +156,7 @@ std::vector<PageSummary> RunFlusher::add_captured_records(
       section.rows.push_back(record.row);
       section.last_timestamp = record.timestamp;
       visit_cells(record.cells, [&](ColumnId id, const ValueView& value) {
+        if (id == kDeletedColumnId) section.rows.back() |= RunSection::kDeletionBit;
         PageSummary& summary = summaries[target_.layout.find_column(id)->slot];
         summary.bounds.add_value(value);
         summary.updated_at = std::max(summary.updated_at, record.timestamp);

@@ -159,6 +159,14 @@ TEST_F(RunFlusherTest, only_accesses_to_a_saved_row_read_its_run) {
   };
   EXPECT_EQ(0, count_section_reads(8));
   EXPECT_EQ(1, count_section_reads(7));
+  // Its unsaved write decides the row, or no column does.
+  const int64_t key = kBlockRowCount + 7;
+  EXPECT_EQ(0, measure_counter("run_section_reads", [&] { write_rows(kUpdate, {key}); }));
+  EXPECT_EQ(0, count_section_reads(key));
+
+  write_rows(kDelete, {key});
+  flush_store();
+  EXPECT_GT(measure_counter("run_section_reads", [&] { write_rows(kUpdate, {key}); }), 0);
 }
 
 TEST_F(RunFlusherTest, runs_are_merged_and_then_folded) {

@@ -2,6 +2,27 @@
 
 namespace nyala::storage {
 
+bool needs_saved_row(const RowOperation& operation, ColumnSpan other_columns) {
+  const auto [block, row] = operation.location;
+  if (!block->has_saved_write(row) ||
+      operation.saved_row->is_row_of(*block->saved_writes, block->get_index(), row)) {
+    return false;
+  }
+  const auto may_be_saved = [&](const ColumnInfo* column) {
+    return block->slots[column->slot].has_deferred_cells &&
+           !block->find_unsaved_value(*column, row);
+  };
+  // The bounds cover both the page's value and the saved one.
+  const auto may_decide = [&](const ColumnInfo* column) {
+    return may_be_saved(column) &&
+           !operation.plan->find_equivalent_cell(*column, block->slots[column->slot].bounds,
+                                                 operation.values);
+  };
+  return block->saved_writes->has_deletion_flag(block->get_index(), row) ||
+         std::ranges::any_of(operation.plan->input_columns, may_decide) ||
+         std::ranges::any_of(other_columns, may_be_saved);
+}
+
 Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperation& operation,
                             LoadMode mode, ColumnSpan other_columns) {
   const auto [block, row] = operation.location;
@@ -11,11 +32,11 @@ Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperati
   // A flush may take the deferred writes while a page loads, which changes the pages to load.
   while (true) {
     RETURN_IF_ERROR(load_slots(state, lock, *block, mode));
-    if (block->has_saved_write(row) &&
-        !operation.saved_row->is_row_of(*block->saved_writes, block->get_index(), row)) {
+    if (needs_saved_row(operation, other_columns)) {
       if (mode == LoadMode::kCachedOnly) return make_not_cached_error();
       RETURN_IF_ERROR(run_unlocked(lock, [&, saved = block->get_saved_writes()] {
-        return operation.saved_row->read_row(state.context, saved, operation.location.row);
+        SavedWriteReader reader(state.context);
+        return operation.saved_row->read_row(reader, saved, operation.location.row);
       }));
       continue;
     }

@@ -6,13 +6,18 @@
 
 namespace nyala::storage {
 
+/// Returns true if a saved write to the row, which RowOperation::saved_row lacks, may decide the
+/// operation or set one of `other_columns`. Requires the slots of its block.
+bool needs_saved_row(const RowOperation& operation, ColumnSpan other_columns = {});
+
 /// Loads the pages that is_row_live needs, and those that read_latest_cell needs for the plan's
 /// input columns and for `other_columns`.
 Result<void> load_row_pages(StoreState& state, StoreLock& lock, const RowOperation& operation,
                             LoadMode mode, ColumnSpan other_columns = {})
     ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
-/// Returns the value that a deferred write gives the cell, if one does. Requires load_row_pages.
+/// Returns the value that a deferred write gives the cell, if one does. Requires load_row_pages. It
+/// may ignore a saved write whose value decides the operation as the page's does.
 [[gnu::always_inline]] inline std::optional<ValueView> find_deferred_value(
     const RowOperation& operation, const ColumnInfo& column) {
   const auto [block, row] = operation.location;

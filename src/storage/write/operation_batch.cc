@@ -2,6 +2,7 @@
 
 #include "storage/index/stored_key_search.h"
 #include "storage/write/candidate_loader.h"
+#include "storage/write/latest_row.h"
 
 namespace nyala::storage {
 namespace {
@@ -44,6 +45,7 @@ const WritePlan& OperationBatch::get_plan(const ColumnLayout& layout, bool check
 }
 
 bool OperationBatch::read_batch(const ColumnLayout& layout) {
+  for (SavedRow& saved_row : std::span(saved_rows_).first(rows_.size())) saved_row.clear_row();
   rows_.clear();
   values_.clear();
   size_t program_bytes = 0;
@@ -59,7 +61,7 @@ bool OperationBatch::read_batch(const ColumnLayout& layout) {
       const bool checks_row_size = plan->size_bound.may_exceed_limit(reader_);
       rows_.push_back({.plan = checks_row_size ? &get_plan(layout, true) : plan,
                        .key = HashedKey(reader_.get_key()),
-                       .saved_row = &saved_row_,
+                       .saved_row = &saved_rows_[rows_.size()],
                        .negative_zero_mask = reader_.get_negative_zero_mask(),
                        .may_grow_row = reader_.get_row_size() > kMaxUncountedCellBytes ||
                                        (plan->program != nullptr &&
@@ -134,6 +136,28 @@ Result<void> OperationBatch::load_absent_candidates(StoreState& state, StoreLock
   return load_candidates(state, lock, std::move(candidates), buffer);
 }
 
+Result<void> OperationBatch::load_saved_rows(StoreState& state, StoreLock& lock) {
+  std::vector<std::pair<const RowOperation*, SavedBlockWrites>> needed_rows;
+  std::vector<Extent> sections;
+  for (const RowOperation& row : rows_) {
+    const Block* block = row.location.block;
+    if (block == nullptr || block->saved_writes == nullptr || !block->has_slots() ||
+        !needs_saved_row(row)) {
+      continue;
+    }
+    needed_rows.emplace_back(&row, block->get_saved_writes());
+    block->saved_writes->collect_sections(block->get_index(), row.location.row, sections);
+  }
+  if (needed_rows.size() < 2) return {};
+  return run_unlocked(lock, [&]() -> Result<void> {
+    SavedWriteReader reader(state.context);
+    RETURN_IF_ERROR(reader.load_sections(sections));
+    for (const auto& [row, saved] : needed_rows)
+      RETURN_IF_ERROR(row->saved_row->read_row(reader, saved, row->location.row));
+    return {};
+  });
+}
+
 Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, RowsetPins& pins,
                                          LoadMode mode) {
   pins.clear();
@@ -157,7 +181,7 @@ Result<void> OperationBatch::locate_rows(StoreState& state, StoreLock& lock, Row
         stored_cells_[index].read_cells(state, lock, row.location, *row.plan, row.values, buffer));
     row.stored_cells = &stored_cells_[index];
   }
-  return {};
+  return mode == LoadMode::kMayBlock ? load_saved_rows(state, lock) : Result<void>();
 }
 
 }  // namespace nyala::storage

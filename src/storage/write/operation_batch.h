@@ -45,6 +45,9 @@ class OperationBatch {
   /// The same for the disk.
   Result<void> load_absent_candidates(StoreState& state, StoreLock& lock, ExtentBuffer& buffer)
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
+  /// Reads the saved writes that decide the located rows, in one batch.
+  Result<void> load_saved_rows(StoreState& state, StoreLock& lock)
+      ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
 
   OperationReader reader_;
   std::deque<WritePlan> plans_;
@@ -53,9 +56,9 @@ class OperationBatch {
   /// The segments that may hold the key of each row.
   std::vector<KeySegment> segments_;
   std::vector<size_t> segment_offsets_;
-  /// By row.
+  /// These two are by row.
   std::array<StoredCells, kMaxRowCount> stored_cells_;
-  SavedRow saved_row_;
+  std::array<SavedRow, kMaxRowCount> saved_rows_;
   RowDecision decision_;
   UndoRecordBuilder undo_builder_;
 };

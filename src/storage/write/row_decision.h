@@ -21,7 +21,7 @@ struct RowOperation {
   RowLocation location;
   /// Null, or some cells of that row.
   const StoredCells* stored_cells = nullptr;
-  /// Has that row from load_row_pages on, if its block has saved writes to it.
+  /// Has the saved writes to that row from load_row_pages on, if they matter.
   SavedRow* saved_row = nullptr;
   /// See OperationReader.
   uint32_t negative_zero_mask = 0;

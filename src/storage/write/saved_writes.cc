@@ -9,10 +9,13 @@ namespace nyala::storage {
 namespace {
 
 /// Unlike std::ranges::contains, this loop is vectorized.
-bool contains_row(std::span<const uint16_t> rows, size_t row) {
-  uint16_t match_count = 0;
-  for (const uint16_t other : rows) match_count |= other == static_cast<uint16_t>(row) ? 1 : 0;
-  return match_count != 0;
+bool contains_row(std::span<const uint16_t> rows, size_t row,
+                  uint16_t ignored_bits = RunSection::kDeletionBit) {
+  const auto expected = static_cast<uint16_t>(row | RunSection::kDeletionBit);
+  uint16_t has_match = 0;
+  for (const uint16_t other : rows)
+    has_match |= static_cast<uint16_t>(other | ignored_bits) == expected ? 1 : 0;
+  return has_match != 0;
 }
 
 /// Returns the first timestamp.
@@ -105,6 +108,10 @@ bool SavedWrites::has_row(size_t block_index, size_t row) const {
   return contains_row(get_rows(block_index), row);
 }
 
+bool SavedWrites::has_deletion_flag(size_t block_index, size_t row) const {
+  return contains_row(get_rows(block_index), row, /*ignored_bits=*/0);
+}
+
 void SavedWrites::collect_sections(size_t block_index, std::optional<size_t> row,
                                    std::vector<Extent>& extents) const {
   std::span<const uint16_t> rows = get_rows(block_index);
@@ -117,6 +124,10 @@ void SavedWrites::collect_sections(size_t block_index, std::optional<size_t> row
 
 SavedWriteReader::SavedWriteReader(SharedContext& context)
     : context_(context), buffer_(context.working_memory) {}
+
+Result<void> SavedWriteReader::load_sections(std::span<const Extent> sections) {
+  return buffer_.load_extents(sections, context_.get_read_ahead_bytes());
+}
 
 Result<UndoChunk> SavedWriteReader::read_records(const SavedBlockWrites& block,
                                                  std::optional<size_t> row) {
@@ -133,7 +144,7 @@ Result<UndoChunk> SavedWriteReader::read_records(const SavedBlockWrites& block,
       for (size_t index = block.block_index + step; index < writes.get_block_count(); index += step)
         writes.collect_sections(index, std::nullopt, extents);
     }
-    RETURN_IF_ERROR(buffer_.load_extents(extents, context_.get_read_ahead_bytes()));
+    RETURN_IF_ERROR(load_sections(extents));
   }
   last_id_ = writes.id;
   last_block_index_ = block.block_index;
@@ -144,8 +155,9 @@ Result<UndoChunk> SavedWriteReader::read_records(const SavedBlockWrites& block,
   return UndoChunk{SharedBytes(std::move(records)), first_timestamp};
 }
 
-Result<void> SavedRow::read_row(SharedContext& context, const SavedBlockWrites& block, size_t row) {
-  ASSIGN_OR_RETURN(const UndoChunk chunk, SavedWriteReader(context).read_records(block, row));
+Result<void> SavedRow::read_row(SavedWriteReader& reader, const SavedBlockWrites& block,
+                                size_t row) {
+  ASSIGN_OR_RETURN(const UndoChunk chunk, reader.read_records(block, row));
   std::string cells;
   for (const UndoRecord& record : split_chunks({&chunk, 1}, {}, kMaxTimestamp)) {
     if (record.row == row) cells += record.cells;

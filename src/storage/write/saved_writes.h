@@ -36,6 +36,8 @@ class SavedWrites {
     return blocks_[block_index].last_timestamp;
   }
   bool has_row(size_t block_index, size_t row) const;
+  /// Returns true if a record sets the row's deletion flag.
+  bool has_deletion_flag(size_t block_index, size_t row) const;
   /// Returns the columns that the records of any block set.
   std::span<const StoredRowset::Column> get_columns() const { return rowset_->run_columns; }
   const ColumnLayout& get_layout() const { return *layout_; }
@@ -92,6 +94,9 @@ class SavedWriteReader {
  public:
   explicit SavedWriteReader(SharedContext& context);
 
+  /// Reads the leading `sections` in one batch, for the next calls. Blocks. Errors: those of
+  /// Extent.
+  Result<void> load_sections(std::span<const Extent> sections);
   /// Returns the block's records, which are well-formed and refer only to its rows and to the
   /// layout of the runs. With `row`, it may omit those of other rows. Requires at least one such
   /// record. Blocks. Errors: kCorruption, kIoError.
@@ -112,7 +117,10 @@ class SavedRow {
     return id_ == writes.id && block_index_ == block_index && row_ == row;
   }
   /// Requires SavedWrites::has_row. Blocks. Errors: kCorruption, kIoError.
-  Result<void> read_row(SharedContext& context, const SavedBlockWrites& block, size_t row);
+  Result<void> read_row(SavedWriteReader& reader, const SavedBlockWrites& block, size_t row);
+  void clear_row() {
+    if (std::exchange(id_, 0) != 0) std::string().swap(cells_);
+  }
   /// Returns the latest saved value, which is valid until the next read_row.
   std::optional<ValueView> find_value(ColumnId column) const;
 
