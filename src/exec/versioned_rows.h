@@ -12,6 +12,12 @@ namespace nyala {
 
 /// The rows that differ between two timestamps. An updated row is in both batches.
 struct RowChanges {
+  /// The indexes of one row's two versions.
+  struct Update {
+    uint32_t added_row = 0;
+    uint32_t removed_row = 0;
+  };
+
   /// Those of each batch.
   std::vector<ColumnId> columns;
   ColumnBatch removed_rows;
@@ -31,6 +37,8 @@ struct RowChanges {
   /// The rows that were compared so far, whether or not they differ, and their limit.
   uint64_t written_row_count = 0;
   uint64_t max_row_count = UINT64_MAX;
+  /// Ascending. Empty with lists_row_indexes.
+  std::vector<Update> updates;
 };
 
 /// The rows of one tablet replica at any timestamp up to which its writes have been applied.

@@ -24,8 +24,8 @@ struct BuildViewRequest {
 };
 
 /// Reads the rows that differ between two snapshots. The result is a varint with the sum of the
-/// tablets' recovery epochs, a varint with RowChanges::cost, and exec::write_changed_rows. That is
-/// absent if the changes are too many, or cannot be read.
+/// tablets' recovery epochs, varints with RowChanges::cost and written_row_count, and
+/// exec::write_changed_rows. That is absent if the changes are too many, or cannot be read.
 struct ReadChangesRequest {
   /// With SnapshotMode::kAtTimestamp and the later snapshot. Its plan has no keys, and is
   /// otherwise ignored.

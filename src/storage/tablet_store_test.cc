@@ -140,7 +140,6 @@ TEST_F(TabletStoreTest, reads_the_changes_of_contained_rows_while_their_history_
   store_ = check_ok(TabletStore::open_store(*machine_.context, kCloneDirectory));
   store_->set_key_filter([](std::string_view key) { return key < encode_key(5); });
   const Timestamp origin = now_;
-  EXPECT_EQ(5, check_ok(read_store(origin)).size());
   write_rows(kUpsert, {1, 2, 1});
   write_rows(kDelete, {2, 3});
 
@@ -156,6 +155,7 @@ TEST_F(TabletStoreTest, reads_the_changes_of_contained_rows_while_their_history_
   };
   EXPECT_EQ(KeyLists({1, 2, 3}, {1}), read_changed_keys(origin, now_));
   EXPECT_EQ(KeyLists({1}, {1, 2, 3}), read_changed_keys(now_, origin));
+  EXPECT_EQ(5, check_ok(read_store(origin)).size());
   flush_store();
   EXPECT_EQ(KeyLists({1, 2, 3}, {1}), read_changed_keys(origin, now_));
 }

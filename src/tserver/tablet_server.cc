@@ -170,7 +170,8 @@ class TabletServer final : public Server, public TabletService {
                            *timestamps_);
     read_service_.emplace(environment_, rpc_server, host, registry_, work_scheduler_,
                           scan_cache_.get(), clustered_copies_.get(), metrics_, *timestamps_);
-    view_service_.emplace(rpc_server, *read_service_, registry_);
+    view_service_.emplace(rpc_server, *read_service_, registry_,
+                          member_->get_timestamp_membership());
     exchange_service_.emplace(rpc_server, host, *member_, *read_service_, data_directory_);
     producer_transfer_.emplace(environment_, rpc_server, host, registry_,
                                member_->get_master_client(), member_->get_server_id(),

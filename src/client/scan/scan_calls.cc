@@ -1,12 +1,17 @@
 #include "client/scan/scan_calls.h"
 
 #include <algorithm>
+#include <array>
 
 #include "client/context.h"
 #include "protocol/scan_batch_protocol.h"
+#include "protocol/view_protocol.h"
 
 namespace nyala::client_internal {
 namespace {
+
+constexpr std::array kSplitFollowingMethods{kScanMethod, kScanBatchMethod, kBuildViewMethod,
+                                            kReadChangesMethod};
 
 Routing choose_routing(const ReadSettings& settings) {
   if (settings.snapshot_mode != SnapshotMode::kAtTimestamp) return Routing::kLeaderOnce;
@@ -33,7 +38,7 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
               .snapshot = settings.timestamp,
               .has_small_calls = method == kReadChunkMethod || settings.plan->has_key_list(),
               // A stream divides its cursors itself.
-              .split_handling = (method == kScanMethod || method == kScanBatchMethod) &&
+              .split_handling = std::ranges::contains(kSplitFollowingMethods, method) &&
                                         settings.snapshot_mode == SnapshotMode::kAtTimestamp
                                     ? SplitHandling::kFollow
                                     : SplitHandling::kFail}),

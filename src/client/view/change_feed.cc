@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/context.h"
+#include "client/view/replica_warming.h"
 #include "protocol/view_protocol.h"
 
 namespace nyala::client_internal {
@@ -25,10 +26,11 @@ constexpr size_t kMaxRoundCount = 64;
 /// It bounds the share of a thread that a feed takes to about a third.
 constexpr Duration kMinRoundInterval = 1ms;
 constexpr Duration kRoundIntervalPerServer = 140us;
-/// Without scans, rounds follow the write rate, so that a step has about this RowChanges::cost.
-constexpr double kIdleStepCost = 4096;
+/// Without scans, rounds follow the write rate, so that a step has about this many rows.
+constexpr double kIdleStepRowCount = 8192;
 constexpr Duration kMinIdleInterval = 10ms;
 constexpr Duration kMaxIdleInterval = 500ms;
+constexpr Duration kWarmingInterval = 1s;
 
 ViewCounter classify_feed_end(const Error& cause) {
   switch (cause.code) {
@@ -42,10 +44,23 @@ ViewCounter classify_feed_end(const Error& cause) {
   }
 }
 
+/// Removes `tablet`, or those into which it has been split, from the start of `tablets`. Returns
+/// false if that has others.
+bool skip_tablet(const RemoteTablet& tablet, std::span<RemoteTablet* const>& tablets) {
+  if (!tablets.empty() && tablets.front() == &tablet) {
+    tablets = tablets.subspan(1);
+    return true;
+  }
+  return tablet.is_split() && std::ranges::all_of(tablet.successors, [&](const auto& successor) {
+           return skip_tablet(*successor, tablets);
+         });
+}
+
 Result<void> add_step_part(FeedStep& step, const SharedBytes& result) {
   ByteReader reader(result.get_view());
   step.recovery_epoch_sum += reader.read_varint();
   step.cost += reader.read_varint();
+  step.row_count += reader.read_varint();
   if (reader.has_failed()) return make_error(ErrorCode::kCorruption, "the changes are truncated");
   step.is_gap |= reader.is_at_end();
   step.size_bytes += result.get_size();
@@ -67,9 +82,14 @@ ChangeFeed::ChangeFeed(Context& context, TabletSet tablets)
     : context_(context), tablets_(std::move(tablets)), timer_(context.scheduler) {}
 
 bool ChangeFeed::adopt_routes(const RoutesHandle& routes, std::span<RemoteTablet* const> tablets) {
-  if (has_failed_ || !std::ranges::equal(tablets, tablets_.tablets) ||
-      routes->table->schema.version != tablets_.owners[0]->table->schema.version) {
+  if (has_failed_ || routes->table->schema.version != tablets_.owners[0]->table->schema.version) {
     return false;
+  }
+  if (!std::ranges::equal(tablets, tablets_.tablets)) {
+    std::span<RemoteTablet* const> rest = tablets;
+    const auto is_covered = [&](const RemoteTablet* tablet) { return skip_tablet(*tablet, rest); };
+    if (!std::ranges::all_of(tablets_.tablets, is_covered) || !rest.empty()) return false;
+    tablets_.tablets.assign_range(tablets);
   }
   tablets_.owners[0] = routes;
   return true;
@@ -192,9 +212,9 @@ void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter
   const IssuedTimestamp origin = snapshot_.timestamp ? snapshot_ : snapshot;
   const Duration interval =
       abs(get_physical_time(snapshot.timestamp) - get_physical_time(origin.timestamp));
-  if (origin.tablet_id != snapshot.tablet_id || origin.fence_epoch != snapshot.fence_epoch) {
+  if (origin.tablet_id != snapshot.tablet_id) {
     return fail_feed({ErrorCode::kSnapshotTooOld,
-                      fmt::format("a fence separates the snapshots: origin={} target={}",
+                      fmt::format("the timestamp tablet was replaced: origin={} target={}",
                                   origin.timestamp, snapshot.timestamp)});
   }
   snapshot_ = snapshot;
@@ -252,14 +272,19 @@ void ChangeFeed::finish_rounds() {
     metrics.add_count(ViewCounter::kRounds);
     metrics.add_count(ViewCounter::kGivenSnapshotRounds, round.is_fetched ? 0 : 1);
     metrics.add_count(ViewCounter::kGaps, step.is_gap ? 1 : 0);
-    metrics.add_count(ViewCounter::kChangedRows, step.cost);
+    metrics.add_count(ViewCounter::kChangedRows, step.row_count);
     metrics.add_count(ViewCounter::kChangeBytes, step.size_bytes);
+    if (step.row_count != 0 && finish_time_ >= warming_time_ + kWarmingInterval) {
+      warming_time_ = finish_time_;
+      warm_servers_without_leaders(context_, *this, step);
+    }
     min_interval_ = kMinRoundInterval + kRoundIntervalPerServer * std::ssize(step.parts);
     // A short round may miss the writes by chance, so the interval grows gradually.
     const auto ideal_interval =
-        round.interval * (kIdleStepCost / static_cast<double>(std::max<uint64_t>(step.cost, 1)));
+        round.interval *
+        (kIdleStepRowCount / static_cast<double>(std::max<uint64_t>(step.row_count, 1)));
     const Duration max_interval = std::min(idle_interval_ / 4 * 5, kMaxIdleInterval);
-    idle_interval_ = std::max(kMinIdleInterval, step.cost != 0 && ideal_interval < max_interval
+    idle_interval_ = std::max(kMinIdleInterval, step.row_count != 0 && ideal_interval < max_interval
                                                     ? duration_cast<Duration>(ideal_interval)
                                                     : max_interval);
     for (const Subscription& subscription : subscriptions_) {

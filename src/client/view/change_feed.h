@@ -20,8 +20,9 @@ struct FeedStep {
   const Result<exec::ChangeStep>& get_changes();
 
   IssuedTimestamp snapshot;
-  /// The sum of RowChanges::cost, and the size of the parts.
+  /// The sums of RowChanges::cost and written_row_count, and the size of the parts.
   uint64_t cost = 0;
+  uint64_t row_count = 0;
   size_t size_bytes = 0;
   uint64_t recovery_epoch_sum = 0;
   /// A server has omitted its rows, so the step has only its snapshot.
@@ -62,7 +63,8 @@ class ChangeFeed {
   /// `tablets` has one owner.
   ChangeFeed(Context& context, TabletSet tablets);
 
-  /// True if it has exactly these tablets and the schema version of `routes`. It then keeps those.
+  /// True if its tablets are these or have been split into them, and it has the schema version of
+  /// `routes`. It then keeps those.
   bool adopt_routes(const RoutesHandle& routes, std::span<RemoteTablet* const> tablets);
   bool has_failed() const { return has_failed_; }
   const TabletSet& get_tablets() const { return tablets_; }
@@ -143,6 +145,7 @@ class ChangeFeed {
   uint64_t finished_round_number_ = 0;
   IssuedTimestamp finished_snapshot_;
   MonotonicTime finish_time_;
+  MonotonicTime warming_time_;
   /// Of the rounds that have ended. A recovery can discard writes that the steps have had.
   std::optional<uint64_t> recovery_epoch_sum_;
   bool has_failed_ = false;

@@ -32,7 +32,7 @@ ViewCounterDescription describe_view_counter(ViewCounter counter) {
     case kGaps:
       return {"gaps", "Rounds whose changes were too many to send"};
     case kChangedRows:
-      return {"changed_rows", "The servers' work for rounds, in units of one changed row"};
+      return {"changed_rows", "The written rows that servers have compared for rounds"};
     case kChangeBytes:
       return {"change_bytes", "The size of the changes that rounds have received"};
     case kTaskMicroseconds:
@@ -54,7 +54,7 @@ ViewCounterDescription describe_view_counter(ViewCounter counter) {
     case kTableFeedEnds:
       return {"table_feed_ends", "Feeds ended by a change of the schema or of the tablets"};
     case kHistoryFeedEnds:
-      return {"history_feed_ends", "Feeds ended by discarded history, a fence or a recovery"};
+      return {"history_feed_ends", "Feeds ended by discarded history or a recovery"};
     case kOutageFeedEnds:
       return {"outage_feed_ends", "Feeds ended by a long outage or another error"};
   }

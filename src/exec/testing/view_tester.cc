@@ -38,8 +38,8 @@ void ViewTester::replace_rows(std::vector<Row> rows) {
   std::vector<Type> types;
   for (const Expression& column : columns_) types.push_back(column.type);
   std::vector<SharedBytes> parts;
-  ColumnBatch added_rows = exec::make_empty_batch(types);
-  ColumnBatch removed_rows = added_rows;
+  const ColumnBatch empty_batch = exec::make_empty_batch(types);
+  RowChanges changes{.removed_rows = empty_batch, .added_rows = empty_batch};
   const auto append_row = [&](const Row& row, ColumnBatch& batch) {
     for (size_t index = 0; index < columns_.size(); ++index) {
       batch.columns[index].append_value(view_value(row[columns_[index].column.value - 1]));
@@ -51,15 +51,19 @@ void ViewTester::replace_rows(std::vector<Row> rows) {
     const Row* old_row = index < old_rows.size() ? &old_rows[index] : nullptr;
     const Row* new_row = index < table_.rows.size() ? &table_.rows[index] : nullptr;
     if (has_changed(old_rows, table_.rows, index)) {
-      if (old_row != nullptr) append_row(*old_row, removed_rows);
-      if (new_row != nullptr) append_row(*new_row, added_rows);
+      if (old_row != nullptr && new_row != nullptr) {
+        changes.updates.emplace_back(changes.added_rows.row_count, changes.removed_rows.row_count);
+      }
+      if (old_row != nullptr) append_row(*old_row, changes.removed_rows);
+      if (new_row != nullptr) append_row(*new_row, changes.added_rows);
     }
     if (index + 1 != row_count && random_.draw_below(row_count) >= 2) continue;
     std::string part;
     ByteWriter writer(part);
-    exec::write_changed_rows(writer, added_rows, removed_rows);
+    exec::write_changed_rows(writer, changes);
+    step_bytes += part.size();
     parts.emplace_back(std::move(part));
-    added_rows = removed_rows = exec::make_empty_batch(types);
+    changes = {.removed_rows = empty_batch, .added_rows = empty_batch};
   }
   const exec::ChangeStep step = check_ok(exec::decode_change_step(parts, columns_));
   check_view(view_->apply_steps(std::array{&step}));

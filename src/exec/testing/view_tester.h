@@ -31,6 +31,7 @@ class ViewTester {
 
   size_t build_count = 0;
   uint64_t built_row_count = 0;
+  size_t step_bytes = 0;
   uint64_t margin_load_count = 0;
   /// The loads for which a scan has waited.
   size_t awaited_load_count = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <ranges>
 
 #include "exec/aggregate/top_groups.h"
 #include "exec/result/partial_format.h"
@@ -23,7 +24,8 @@ constexpr size_t kMaxExcessEmptyGroupCount = 4096;
 AggregateView::AggregateView(const ViewPlan& plan, const ViewOptions& options)
     : options_(options),
       aggregation_(plan.make_state_plan(), plan.get_bounds().size(), options.memory_limit_bytes),
-      column_count_(plan.list_columns().size()),
+      column_ids_(std::from_range,
+                  plan.list_columns() | std::views::transform(&Expression::column)),
       slice_index_(plan.get_scan_plan().projections.size(), plan.get_slice_filters().size()) {
   for (const MovingBound& bound : plan.get_bounds()) {
     bounds_.push_back({bound.is_lower,
@@ -64,7 +66,9 @@ int64_t AggregateView::get_position(size_t index) const {
 }
 
 Result<void> AggregateView::apply_block(const RowBlock& block, RowSign sign) {
-  RowBlockCursor cursor(block);
+  RowBlock::Bitmap rows;
+  block.find_effective_rows(column_ids_, rows);
+  RowBlockCursor cursor(block, &rows);
   return aggregation_.apply_block(cursor, block.get_rows().row_count, sign, accepted_values_);
 }
 
@@ -177,7 +181,7 @@ BoundMargin::Limits AggregateView::get_margin_limits() const {
       std::clamp(covered_row_count_ / kRowsPerMarginRow,
                  kMinMarginFactor * options_.margin_row_count,
                  kMaxMarginFactor * options_.margin_row_count),
-      options_.memory_limit_bytes / kMarginBytesPerValue / (column_count_ + 1) + 1);
+      options_.memory_limit_bytes / kMarginBytesPerValue / (column_ids_.size() + 1) + 1);
   return {std::min(options_.margin_row_count, max_row_count / kMinMarginFactor), max_row_count};
 }
 

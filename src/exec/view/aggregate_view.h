@@ -60,7 +60,7 @@ class AggregateView final : public View {
 
   const ViewOptions options_;
   RetractableAggregation aggregation_;
-  const size_t column_count_;
+  const std::vector<ColumnId> column_ids_;
   SliceIndex slice_index_;
   std::deque<Bound> bounds_;
   /// By bound: the values of the rows that aggregation_ has.

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "common/data/expression.h"
+#include "exec/versioned_rows.h"
 #include "exec/view/row_block.h"
 
 namespace nyala::exec {
@@ -22,9 +23,8 @@ struct ChangeStep {
   std::vector<RowBlock> removed_blocks;
 };
 
-/// Both batches have the same columns. docs/internals/formats/scans.md specifies the bytes.
-void write_changed_rows(ByteWriter& writer, const ColumnBatch& added_rows,
-                        const ColumnBatch& removed_rows);
+/// docs/internals/formats/scans.md specifies the bytes.
+void write_changed_rows(ByteWriter& writer, const RowChanges& changes);
 
 /// Combines untrusted outputs of write_changed_rows with `columns`, which are kColumn expressions.
 /// Errors: kCorruption.

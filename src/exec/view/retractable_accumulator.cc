@@ -3,17 +3,7 @@
 namespace nyala::exec {
 
 bool is_retractable(const Aggregate& aggregate) {
-  switch (aggregate.kind) {
-    case AggregateKind::kCount:
-    case AggregateKind::kCountDistinct:
-    case AggregateKind::kSum:
-      return true;
-    case AggregateKind::kMin:
-    case AggregateKind::kMax:
-      return get_physical_type(aggregate.argument->type) != PhysicalType::kBytes;
-    default:
-      return false;
-  }
+  return aggregate.kind != AggregateKind::kNumericSum;
 }
 
 std::unique_ptr<RetractableAccumulator> make_retractable_accumulator(const Aggregate& aggregate,
@@ -25,9 +15,13 @@ std::unique_ptr<RetractableAccumulator> make_retractable_accumulator(const Aggre
       return make_retractable_distinct_count(aggregate.argument->type, memory_limit_bytes);
     case AggregateKind::kSum:
       return make_retractable_sum(aggregate.argument->type);
+    case AggregateKind::kSquaredDeviation:
+      return make_retractable_variance();
+    case AggregateKind::kIntervalSum:
+      return make_retractable_interval_sum();
     default:
       return make_retractable_extreme(aggregate.argument->type,
-                                      aggregate.kind == AggregateKind::kMax);
+                                      aggregate.kind == AggregateKind::kMax, memory_limit_bytes);
   }
 }
 

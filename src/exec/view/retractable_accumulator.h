@@ -45,7 +45,7 @@ class RetractableAccumulator {
   virtual size_t get_size_bytes() const = 0;
 };
 
-/// True for counts, distinct counts, and the sums and extremes of numbers.
+/// False only for kNumericSum, whose scale depends on each value.
 bool is_retractable(const Aggregate& aggregate);
 /// Requires is_retractable(aggregate). Returns null for a count, which needs only its row count.
 std::unique_ptr<RetractableAccumulator> make_retractable_accumulator(const Aggregate& aggregate,
@@ -53,7 +53,10 @@ std::unique_ptr<RetractableAccumulator> make_retractable_accumulator(const Aggre
 
 // The implementations.
 std::unique_ptr<RetractableAccumulator> make_retractable_sum(Type argument_type);
-std::unique_ptr<RetractableAccumulator> make_retractable_extreme(Type argument_type, bool is_max);
+std::unique_ptr<RetractableAccumulator> make_retractable_extreme(Type argument_type, bool is_max,
+                                                                 size_t memory_limit_bytes);
+std::unique_ptr<RetractableAccumulator> make_retractable_variance();
+std::unique_ptr<RetractableAccumulator> make_retractable_interval_sum();
 std::unique_ptr<RetractableAccumulator> make_retractable_distinct_count(Type argument_type,
                                                                         size_t memory_limit_bytes);
 

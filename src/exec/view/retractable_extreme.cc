@@ -1,5 +1,6 @@
 // A minimum or maximum from which rows can be removed again.
 #include <algorithm>
+#include <compare>
 #include <vector>
 
 #include "exec/aggregate/accumulator.h"
@@ -10,30 +11,118 @@
 namespace nyala::exec {
 namespace {
 
-/// Keeps the best values of each group, so that the next one is known when the
-/// extreme is retracted. It holds the complements of the values for a minimum, so greater is
-/// better.
+// A codec converts values to *keys*, of which the greater is better.
+
+/// The keys of a minimum are the complements of its values.
+class NumberCodec {
+ public:
+  using Key = Int128;
+
+  NumberCodec(bool is_max, bool is_wide) : mask_(is_max ? 0 : -1), is_wide_(is_wide) {}
+
+  static Key get_lowest_key() { return -std::numeric_limits<Int128>::max() - 1; }
+  static size_t count_allocated_bytes(Key) { return 0; }
+
+  void visit_keys(const Operand& values, const RowSet& rows, ScratchArena& arena,
+                  auto visit) const {
+    visit_integers(make_comparable(values, false, rows.get_batch_size(), arena), rows,
+                   [&](size_t row, Int128 value) { visit(row, value ^ mask_); });
+  }
+
+  void write_key(ByteWriter& writer, Key key) const {
+    is_wide_ ? writer.write_fixed(key) : writer.write_fixed(static_cast<int64_t>(key));
+  }
+  Key read_key(ByteReader& reader) const {
+    return is_wide_ ? reader.read_fixed<Int128>() : reader.read_fixed<int64_t>();
+  }
+
+  /// `const Key* find_best_key(uint32_t group)` returns null for a group without values.
+  void write_result(std::span<const uint32_t> groups, ByteWriter& writer,
+                    auto find_best_key) const {
+    const Int128 identity = is_wide_ ? get_lowest_key() : kMinInt64;
+    const auto get_extreme = [&](uint32_t group) {
+      const Key* key = find_best_key(group);
+      return (key != nullptr ? *key : identity) ^ mask_;
+    };
+    if (is_wide_) {
+      for (const uint32_t group : groups) writer.write_fixed(get_extreme(group));
+    } else {
+      write_group_integers(
+          writer, groups, [&](uint32_t group) { return static_cast<int64_t>(get_extreme(group)); });
+    }
+  }
+
+ private:
+  Int128 mask_;
+  bool is_wide_;
+};
+
+template <bool kIsMax>
+class StringCodec {
+ public:
+  struct Key {
+    explicit Key(std::optional<std::string_view> value) : text(value) {}
+
+    friend std::strong_ordering operator<=>(const Key& left, std::string_view right) {
+      if (!left.text) return std::strong_ordering::less;
+      return kIsMax ? std::string_view(*left.text) <=> right : right <=> *left.text;
+    }
+    friend std::strong_ordering operator<=>(const Key& left, const Key& right) {
+      return right.text ? left <=> *right.text : left.text.has_value() <=> false;
+    }
+    friend bool operator==(const Key&, const Key&) = default;
+
+    /// Absent in the lowest key.
+    std::optional<std::string> text;
+  };
+
+  static Key get_lowest_key() { return Key(std::nullopt); }
+  static size_t count_allocated_bytes(const Key& key) { return key.text ? key.text->size() : 0; }
+
+  void visit_keys(const Operand& values, const RowSet& rows, ScratchArena&, auto visit) const {
+    rows.for_each_row([&](size_t row) { visit(row, values.get_string(row)); });
+  }
+
+  void write_key(ByteWriter& writer, const Key& key) const {
+    writer.write_string(key.text.value_or(""));
+  }
+  Key read_key(ByteReader& reader) const { return Key(reader.read_string()); }
+
+  void write_result(std::span<const uint32_t> groups, ByteWriter& writer,
+                    auto find_best_key) const {
+    for (const uint32_t group : groups) {
+      const Key* key = find_best_key(group);
+      writer.write_fixed<uint8_t>(key != nullptr);
+      if (key != nullptr) write_key(writer, *key);
+    }
+  }
+};
+
+/// Keeps the best keys of each group, so that the next one is known when the extreme is retracted.
+template <class Codec>
 class RetractableExtreme final : public RetractableAccumulator {
  public:
-  RetractableExtreme(bool is_max, bool is_wide) : mask_(is_max ? 0 : -1), is_wide_(is_wide) {}
+  RetractableExtreme(Codec codec, size_t memory_limit_bytes)
+      : codec_(codec), memory_limit_bytes_(memory_limit_bytes) {}
 
   void resize_groups(size_t group_count) override { groups_.resize(group_count + 1); }
 
   Result<void> apply_rows(const uint32_t* groups, const Operand& values, const RowSet& rows,
                           RowSign sign, ScratchArena& arena) override {
-    const Operand integers = make_comparable(values, false, rows.get_batch_size(), arena);
-    visit_integers(integers, rows, [&](size_t row, Int128 value) {
+    codec_.visit_keys(values, rows, arena, [&](size_t row, auto key) {
       Group& group = groups_[groups[row]];
-      if ((value ^ mask_) < group.threshold) {
+      if (group.threshold > key) {
         group.omitted_count += sign;
         return;
       }
+      // A batch can repeat one long string for many groups.
+      if (candidate_bytes_ > memory_limit_bytes_) return;
       if (group.candidates.size() == group.sorted_count) changed_groups_.push_back(groups[row]);
-      candidate_bytes_ -= get_capacity_bytes(group.candidates);
-      group.candidates.push_back({value ^ mask_, sign});
-      candidate_bytes_ += get_capacity_bytes(group.candidates);
+      add_candidate(group, {Key(key), sign});
     });
-    return {};
+    if (candidate_bytes_ <= memory_limit_bytes_) return {};
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the extremes of a view exceed memory_limit_bytes={}", memory_limit_bytes_);
   }
 
   Result<void> finish_update() override {
@@ -55,10 +144,10 @@ class RetractableExtreme final : public RetractableAccumulator {
     for (const uint32_t number : groups) {
       const Group& group = groups_[number];
       writer.write_varint(group.omitted_count);
-      if (group.omitted_count != 0) write_candidate_value(writer, group.threshold);
+      if (group.omitted_count != 0) codec_.write_key(writer, group.threshold);
       writer.write_varint(group.candidates.size());
       for (const Candidate& candidate : group.candidates) {
-        write_candidate_value(writer, candidate.value);
+        codec_.write_key(writer, candidate.key);
         writer.write_varint(candidate.count);
       }
     }
@@ -71,22 +160,18 @@ class RetractableExtreme final : public RetractableAccumulator {
       const auto omitted_count = static_cast<int64_t>(reader.read_varint());
       merge_count(reader, omitted_count, sign, group.omitted_count);
       // Below the higher threshold, one side has omitted values.
-      if (omitted_count != 0) {
-        group.threshold = std::max(group.threshold, read_candidate_value(reader));
+      if (omitted_count != 0) group.threshold = std::max(group.threshold, codec_.read_key(reader));
+      int64_t total_count = 0;
+      for (size_t count = reader.read_count(); count > 0; --count) {
+        Key key = codec_.read_key(reader);
+        const auto row_count = static_cast<int64_t>(reader.read_varint());
+        merge_count(reader, row_count, 1, total_count);
+        if (reader.has_failed()) return {};
+        add_candidate(group, {std::move(key), sign * row_count});
       }
-      candidate_bytes_ -= get_capacity_bytes(group.candidates);
-      int64_t added_count = 0;
-      for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
-        group.candidates.push_back(
-            {read_candidate_value(reader), static_cast<int64_t>(reader.read_varint())});
-        int64_t& row_count = group.candidates.back().count;
-        merge_count(reader, row_count, 1, added_count);
-        if (!reader.has_failed()) row_count *= sign;
-      }
-      candidate_bytes_ += get_capacity_bytes(group.candidates);
       if (reader.has_failed()) break;
       for (Candidate& candidate : group.candidates) {
-        if (candidate.value < group.threshold) {
+        if (candidate.key < group.threshold) {
           group.omitted_count += std::exchange(candidate.count, 0);
         }
       }
@@ -97,51 +182,38 @@ class RetractableExtreme final : public RetractableAccumulator {
   }
 
   void write_result(std::span<const uint32_t> groups, ByteWriter& writer) const override {
-    const Int128 identity = is_wide_ ? kLowestValue : kMinInt64;
-    const auto get_extreme = [&](uint32_t group) {
+    codec_.write_result(groups, writer, [&](uint32_t group) {
       const std::vector<Candidate>& candidates = groups_[group].candidates;
-      return (candidates.empty() ? identity : candidates[0].value) ^ mask_;
-    };
-    if (is_wide_) {
-      for (const uint32_t group : groups) writer.write_fixed(get_extreme(group));
-    } else {
-      write_group_integers(
-          writer, groups, [&](uint32_t group) { return static_cast<int64_t>(get_extreme(group)); });
-    }
+      return candidates.empty() ? nullptr : &candidates[0].key;
+    });
   }
 
   bool needs_refresh() const override { return needs_refresh_; }
   size_t get_size_bytes() const override { return get_capacity_bytes(groups_) + candidate_bytes_; }
 
  private:
+  using Key = Codec::Key;
+
   /// All groups share kSharedCandidateCount, within these limits for each. Thresholds only rise, so
   /// under random updates a group settles at about half of its limit.
   static constexpr size_t kMinCandidateLimit = 32;
   static constexpr size_t kMaxCandidateLimit = 256;
   static constexpr size_t kSharedCandidateCount = 64 << 10;
-  static constexpr Int128 kLowestValue = -std::numeric_limits<Int128>::max() - 1;
 
   struct Candidate {
-    Int128 value = 0;
+    Key key;
     int64_t count = 0;
   };
 
   struct Group {
-    /// Every value from this one up is a candidate.
-    Int128 threshold = kLowestValue;
+    /// Every key from this one up is a candidate.
+    Key threshold = Codec::get_lowest_key();
     /// The number of the other values.
     int64_t omitted_count = 0;
     /// The first sorted_count are distinct and descending, and the others are pending changes.
     std::vector<Candidate> candidates;
     size_t sorted_count = 0;
   };
-
-  void write_candidate_value(ByteWriter& writer, Int128 value) const {
-    is_wide_ ? writer.write_fixed(value) : writer.write_fixed(static_cast<int64_t>(value));
-  }
-  Int128 read_candidate_value(ByteReader& reader) const {
-    return is_wide_ ? reader.read_fixed<Int128>() : reader.read_fixed<int64_t>();
-  }
 
   size_t get_candidate_limit() const {
     return std::clamp(kSharedCandidateCount / groups_.size(), kMinCandidateLimit,
@@ -156,36 +228,51 @@ class RetractableExtreme final : public RetractableAccumulator {
            group.candidates.size() <= limit * limit / (4 * kMaxCandidateLimit);
   }
 
+  void add_candidate(Group& group, Candidate candidate) {
+    candidate_bytes_ +=
+        Codec::count_allocated_bytes(candidate.key) - get_capacity_bytes(group.candidates);
+    group.candidates.push_back(std::move(candidate));
+    candidate_bytes_ += get_capacity_bytes(group.candidates);
+  }
+
+  static size_t count_bytes(const std::vector<Candidate>& candidates) {
+    size_t size_bytes = get_capacity_bytes(candidates);
+    for (const Candidate& element : candidates) {
+      size_bytes += Codec::count_allocated_bytes(element.key);
+    }
+    return size_bytes;
+  }
+
   void sort_candidates(Group& group) {
     const size_t candidate_limit = get_candidate_limit();
     std::vector<Candidate>& candidates = group.candidates;
+    candidate_bytes_ -= count_bytes(candidates);
     const auto middle = candidates.begin() + static_cast<ptrdiff_t>(group.sorted_count);
-    std::ranges::sort(middle, candidates.end(), std::greater(), &Candidate::value);
-    std::ranges::inplace_merge(candidates, middle, std::greater(), &Candidate::value);
+    std::ranges::sort(middle, candidates.end(), std::greater(), &Candidate::key);
+    std::ranges::inplace_merge(candidates, middle, std::greater(), &Candidate::key);
     size_t kept_count = 0;
     for (size_t index = 0; index < candidates.size();) {
-      Candidate total{candidates[index].value};
-      for (; index < candidates.size() && candidates[index].value == total.value; ++index) {
+      Candidate total = std::move(candidates[index++]);
+      for (; index < candidates.size() && candidates[index].key == total.key; ++index) {
         total.count += candidates[index].count;
       }
       if (total.count == 0) continue;
       if (kept_count < candidate_limit) {
-        candidates[kept_count++] = total;
+        candidates[kept_count++] = std::move(total);
       } else {
         group.omitted_count += total.count;
-        group.threshold = candidates[kept_count - 1].value;
+        group.threshold = candidates[kept_count - 1].key;
       }
     }
-    candidates.resize(group.sorted_count = kept_count);
-    if (group.omitted_count == 0) group.threshold = kLowestValue;
-    if (candidates.capacity() <= 4 * candidate_limit) return;
-    candidate_bytes_ -= get_capacity_bytes(candidates);
-    candidates.shrink_to_fit();
-    candidate_bytes_ += get_capacity_bytes(candidates);
+    group.sorted_count = kept_count;
+    candidates.erase(candidates.begin() + static_cast<ptrdiff_t>(kept_count), candidates.end());
+    if (group.omitted_count == 0) group.threshold = Codec::get_lowest_key();
+    if (candidates.capacity() > 4 * candidate_limit) candidates.shrink_to_fit();
+    candidate_bytes_ += count_bytes(candidates);
   }
 
-  const Int128 mask_;
-  const bool is_wide_;
+  const Codec codec_;
+  const size_t memory_limit_bytes_;
   std::vector<Group> groups_;
   std::vector<uint32_t> changed_groups_;
   size_t candidate_bytes_ = 0;
@@ -194,9 +281,17 @@ class RetractableExtreme final : public RetractableAccumulator {
 
 }  // namespace
 
-std::unique_ptr<RetractableAccumulator> make_retractable_extreme(Type argument_type, bool is_max) {
-  return std::make_unique<RetractableExtreme>(
-      is_max, get_physical_type(argument_type) == PhysicalType::kInt128);
+std::unique_ptr<RetractableAccumulator> make_retractable_extreme(Type argument_type, bool is_max,
+                                                                 size_t memory_limit_bytes) {
+  const auto make_extreme =
+      [&]<class Codec>(Codec codec) -> std::unique_ptr<RetractableAccumulator> {
+    return std::make_unique<RetractableExtreme<Codec>>(codec, memory_limit_bytes);
+  };
+  const PhysicalType type = get_physical_type(argument_type);
+  if (type != PhysicalType::kBytes) {
+    return make_extreme(NumberCodec(is_max, type == PhysicalType::kInt128));
+  }
+  return is_max ? make_extreme(StringCodec<true>()) : make_extreme(StringCodec<false>());
 }
 
 }  // namespace nyala::exec

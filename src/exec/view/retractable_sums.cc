@@ -1,6 +1,4 @@
 // The sums from which rows can be removed again.
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <cmath>
 #include <vector>
@@ -8,6 +6,7 @@
 #include "common/data/type_categories.h"
 #include "exec/aggregate/accumulator.h"
 #include "exec/result/partial_format.h"
+#include "exec/view/float_expansion.h"
 #include "exec/view/retractable_accumulator.h"
 
 namespace nyala::exec {
@@ -84,8 +83,6 @@ class RetractableSum final : public RetractableAccumulator {
   bool has_wide_sum_ = false;
 };
 
-/// Keeps each sum exactly, as *partials* whose bits do not overlap (Shewchuk's expansions). So a
-/// retraction leaves no rounding error behind, however large its value was.
 class RetractableFloatSum final : public RetractableAccumulator {
  public:
   void resize_groups(size_t group_count) override { groups_.resize(group_count + 1); }
@@ -98,7 +95,7 @@ class RetractableFloatSum final : public RetractableAccumulator {
       is_in_range &= std::abs(value) <= kMaxMagnitude;
       if (!is_in_range || (value == 0 && std::signbit(value))) return;
       groups_[groups[row]].value_count += sign;
-      add_value(groups_[groups[row]], sign * value);
+      spilled_bytes_ += groups_[groups[row]].sum.add_value(sign * value);
     });
     if (is_in_range) return {};
     return make_error(ErrorCode::kNumericOverflow, "a view cannot sum values above {}",
@@ -112,8 +109,7 @@ class RetractableFloatSum final : public RetractableAccumulator {
   void write_state(std::span<const uint32_t> groups, ByteWriter& writer) const override {
     for (const uint32_t group : groups) {
       writer.write_varint(groups_[group].value_count);
-      writer.write_varint(groups_[group].partials.size());
-      writer.write_array(std::span<const double>(groups_[group].partials));
+      groups_[group].sum.write_partials(writer);
     }
   }
 
@@ -122,10 +118,7 @@ class RetractableFloatSum final : public RetractableAccumulator {
     for (const uint32_t group : groups) {
       merge_count(reader, static_cast<int64_t>(reader.read_varint()), sign,
                   groups_[group].value_count);
-      for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count) {
-        const auto partial = reader.read_fixed<double>();
-        std::isfinite(partial) ? add_value(groups_[group], sign * partial) : reader.mark_failed();
-      }
+      spilled_bytes_ += groups_[group].sum.merge_partials(reader, sign);
     }
     return {};
   }
@@ -142,32 +135,13 @@ class RetractableFloatSum final : public RetractableAccumulator {
   static constexpr double kMaxMagnitude = 1e288;
 
   struct Group {
-    /// Ascending in magnitude, and not zero.
-    absl::InlinedVector<double, 3> partials;
+    FloatExpansion sum;
     /// Without the values that are -0. The sum of only those is -0 too.
     int64_t value_count = 0;
   };
 
-  void add_value(Group& group, double value) {
-    auto& partials = group.partials;
-    size_t kept_count = 0;
-    for (double partial : partials) {
-      if (std::abs(value) < std::abs(partial)) std::swap(value, partial);
-      const double sum = value + partial;
-      const double error = partial - (sum - value);
-      if (error != 0) partials[kept_count++] = error;
-      value = sum;
-    }
-    partials.resize(kept_count);
-    const size_t old_capacity = partials.capacity();
-    if (value != 0) partials.push_back(value);
-    spilled_bytes_ += (partials.capacity() - old_capacity) * sizeof(double);
-  }
-
   static double round_sum(const Group& group) {
-    double sum = group.value_count == 0 ? -0.0 : 0.0;
-    for (const double partial : group.partials) sum += partial;
-    return sum;
+    return group.sum.round_sum(group.value_count == 0 ? -0.0 : 0.0);
   }
 
   std::vector<Group> groups_;

@@ -18,10 +18,12 @@ uint64_t allocate_dictionary_id() {
 
 }  // namespace
 
-RowBlock::RowBlock(std::span<const ColumnId> column_ids, ColumnBatch rows)
+RowBlock::RowBlock(std::span<const ColumnId> column_ids, ColumnBatch rows, Updates updates)
     : rows_(std::move(rows)),
       columns_(column_ids.size()),
+      updates_(std::move(updates)),
       size_bytes_(nyala::get_size_bytes(rows_) +
+                  (1 + updates_.differences.size()) * sizeof(Bitmap) +
                   columns_.size() * (sizeof(Column) + sizeof(PreparedColumn))) {
   for (size_t index = 0; index < columns_.size(); ++index) {
     columns_[index].id = column_ids[index];
@@ -31,6 +33,14 @@ RowBlock::RowBlock(std::span<const ColumnId> column_ids, ColumnBatch rows)
 
 size_t RowBlock::find_index(ColumnId id) const {
   return std::ranges::find(columns_, id, &PreparedColumn::id) - columns_.begin();
+}
+
+void RowBlock::find_effective_rows(std::span<const ColumnId> columns, Bitmap& rows) const {
+  std::ranges::transform(updates_.rows, rows.begin(), std::bit_not());
+  if (updates_.differences.empty()) return;
+  for (const ColumnId id : columns) {
+    std::ranges::transform(rows, updates_.differences[find_index(id)], rows.begin(), std::bit_or());
+  }
 }
 
 void RowBlock::prepare_column(const Column& source, PreparedColumn& column) {

@@ -108,6 +108,14 @@ TEST_F(ViewTest, updates_counts_and_sums_as_groups_appear_and_disappear) {
   EXPECT_EQ(1, tester_->build_count);
 }
 
+TEST_F(ViewTest, sends_the_unchanged_values_of_an_updated_row_once) {
+  EXPECT_TRUE(is_hit(make_window(0)));
+  update_cells(0, kRowCount, kAmount, int64_t{5});
+  EXPECT_TRUE(is_hit(make_window(0)));
+  // Two bytes for the time and for the old amount, and one for the region and for the status.
+  EXPECT_LT(tester_->step_bytes, 7 * kRowCount);
+}
+
 TEST_F(ViewTest, counts_rows_without_reading_a_column) {
   const ScanPlan plan{.aggregates = {{kCount}}, .is_aggregation = true};
   for (const size_t row_count : {3000, 2000, 0}) {
@@ -144,6 +152,36 @@ TEST_F(ViewTest, leaves_no_rounding_error_of_a_retracted_floating_point_value) {
   EXPECT_EQ(1, tester_->build_count);
   update_cell(5, kWeight, std::nan(""));
   EXPECT_EQ(std::nullopt, tester_->run_scan(plan));
+}
+
+TEST_F(ViewTest, keeps_the_precision_of_a_variance_with_a_large_mean) {
+  const ScanPlan plan{.aggregates = {{kSquaredDeviation, get_column(kWeight)}},
+                      .is_aggregation = true};
+  const auto read_value = [&] { return std::get<double>(tester_->run_scan(plan).value()[0][0]); };
+  EXPECT_EQ(0, read_value());
+  update_cell(1, kWeight, 1e100);
+  update_cells(0, kRowCount, kWeight, 1e15);
+  tester_->omits_steps = true;
+  update_cells(0, kRowCount / 2, kWeight, 1e15 + 0.25);
+  EXPECT_EQ(kRowCount / 64.0, read_value());
+  EXPECT_EQ(1, tester_->build_count);
+}
+
+TEST_F(ViewTest, retracts_the_extremes_of_strings) {
+  ScanPlan plan = make_plan();
+  plan.aggregates = {{kMin, get_column(kRegion)}, {kMax, get_column(kRegion)}};
+  for (int64_t row = 0; row < kRowCount; ++row)
+    table_.rows[row][kRegion] = fmt::format("{:04}", row);
+  restart_tester();
+  for (size_t row_count = 0; row_count < 500; row_count += 50) {
+    tester_->omits_steps = row_count == 100;
+    update_cells(0, row_count, kRegion, {});
+    update_cells(kRowCount - row_count, kRowCount, kRegion, "1500");
+    EXPECT_TRUE(is_hit(plan));
+  }
+  update_cell(7, kRegion, "");
+  EXPECT_TRUE(is_hit(plan));
+  EXPECT_EQ(1, tester_->build_count);
 }
 
 TEST_F(ViewTest, follows_a_bound_in_both_directions_while_rows_cross_it) {
@@ -357,6 +395,8 @@ TEST_F(ViewTest, rejects_or_accepts_mutated_states_and_changes_without_a_crash) 
   ScanPlan plan = make_plan({make_comparison(kEqual, get_column(kRegion), "region 1")});
   plan.aggregates.append_range(std::vector<Aggregate>{{kSum, get_column(kWeight)},
                                                       {kMax, get_column(kAmount)},
+                                                      {kMin, get_column(kRegion)},
+                                                      {kSquaredDeviation, get_column(kWeight)},
                                                       {kCountDistinct, get_column(kAmount)}});
   table_.rows.resize(12);
   const auto view_plan = exec::ViewPlan::create_plan(plan, /*allows_slicing=*/true);
@@ -376,7 +416,9 @@ TEST_F(ViewTest, rejects_or_accepts_mutated_states_and_changes_without_a_crash) 
   }
   std::string changes;
   ByteWriter writer(changes);
-  exec::write_changed_rows(writer, rows, rows);
+  exec::write_changed_rows(
+      writer,
+      {.removed_rows = rows, .added_rows = rows, .updates = {{0, 0}, {1, 1}, {2, 3}, {5, 5}}});
   Random random(1);
   int error_count = 0;
   for (int round = 0; round < 3000; ++round) {

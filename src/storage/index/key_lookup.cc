@@ -281,4 +281,18 @@ Result<RowLocation> find_row(StoreState& state, StoreLock& lock, const ColumnLay
   return *location;
 }
 
+Result<void> load_contained_rows(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
+                                 Block& block) {
+  if (block.contained_rows != nullptr) return {};
+  ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state, lock, layout, block));
+  auto rows = std::make_unique<RowBitmap>();
+  run_unlocked(lock, [&] {
+    for (size_t row = 0; row < keys.get_row_count(); ++row) {
+      if (state.contains_key(keys.read_key(row))) set_bit(rows->data(), row);
+    }
+  });
+  block.contained_rows = std::move(rows);
+  return {};
+}
+
 }  // namespace nyala::storage

@@ -93,4 +93,9 @@ inline RowLocation guess_row(const KeySegment& segment, uint64_t hash) {
   return location;
 }
 
+/// Sets Block::contained_rows of an inherited block, unless it is set. May release `lock`
+/// meanwhile.
+Result<void> load_contained_rows(StoreState& state, StoreLock& lock, const ColumnLayout& layout,
+                                 Block& block) ABSL_EXCLUSIVE_LOCKS_REQUIRED(state.mutex);
+
 }  // namespace nyala::storage

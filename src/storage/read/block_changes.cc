@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "storage/cache/page_loader.h"
+#include "storage/index/key_lookup.h"
 #include "storage/read/block_reader.h"
 
 namespace nyala::storage {
@@ -206,11 +207,12 @@ class ChangeReader {
 
   /// Requires a pinned rowset.
   Result<void> read_block(Rowset& rowset, uint32_t index) {
+    lock_.assert_held(state_.mutex);
     if (!may_have_changes(rowset, index)) return {};
     Block& block = *rowset.blocks[index];
     contained_rows_.reset();
     if (rowset.is_inherited) {
-      if (block.contained_rows == nullptr) return make_not_cached_error();
+      RETURN_IF_ERROR(load_contained_rows(state_, lock_, *layout_, block));
       contained_rows_ = *block.contained_rows;
     }
     ASSIGN_OR_RETURN(const bool is_read, try_read_records(block));
@@ -316,6 +318,9 @@ class ChangeReader {
     }
     changes_.size_bytes += string_bytes;
     RETURN_IF_ERROR(check_size(0));
+    if (added && removed && !changes_.lists_row_indexes) {
+      changes_.updates.emplace_back(changes_.added_rows.row_count, changes_.removed_rows.row_count);
+    }
     if (removed) append_row(*removed, changes_.removed_rows);
     if (added) append_row(*added, changes_.added_rows);
     if (changes_.lists_row_indexes) {

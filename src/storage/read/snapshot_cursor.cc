@@ -265,16 +265,7 @@ Result<void> SnapshotCursor::select_rows_in_ranges(StoreLock& lock,
 }
 
 Result<void> SnapshotCursor::apply_key_filter(StoreLock& lock, Block& block) {
-  if (block.contained_rows == nullptr) {
-    ASSIGN_OR_RETURN(KeyReader keys, KeyReader::open_reader(state_, lock, layout_, block));
-    auto rows = std::make_unique<RowBitmap>();
-    run_unlocked(lock, [&] {
-      for (size_t row = 0; row < keys.get_row_count(); ++row) {
-        if (state_.contains_key(keys.read_key(row))) set_bit(rows->data(), row);
-      }
-    });
-    block.contained_rows = std::move(rows);
-  }
+  RETURN_IF_ERROR(load_contained_rows(state_, lock, layout_, block));
   if (!std::exchange(has_selected_rows_, true)) {
     selected_rows_ = {};
     std::fill_n(selected_rows_.begin(), end_row_ / 64, ~uint64_t{0});

@@ -145,7 +145,7 @@ class AggregationChecker {
     corrected_row_count += changes.added_rows.row_count + changes.removed_rows.row_count;
     std::string part;
     ByteWriter writer(part);
-    exec::write_changed_rows(writer, changes.added_rows, changes.removed_rows);
+    exec::write_changed_rows(writer, changes);
     const exec::ChangeStep step =
         check_ok(exec::decode_change_step(std::array{SharedBytes(std::move(part))}, columns));
     return view.view->apply_steps(std::array{&step}).has_value();

@@ -8,6 +8,7 @@
 #include "tserver/read/scan_job.h"
 #include "tserver/read/warm_up_job.h"
 #include "tserver/transaction/decision_wait.h"
+#include "tserver/view/view_jobs.h"
 
 namespace nyala {
 namespace {
@@ -20,10 +21,13 @@ constexpr size_t kMaxPlanBytes = 64 << 10;
 constexpr int kScanPauseFactor = 5;
 constexpr Duration kMinScanPause = 1s;
 /// The pause of a pattern after its warm-up is this multiple of that one's duration.
-constexpr int kWarmUpPauseFactor = 10;
+constexpr int kWarmUpPauseFactor = 3;
 constexpr Duration kMinWarmUpPause = 5s;
 /// A sample starts a warm-up if it follows another of its pattern within this time.
 constexpr Duration kMaxSampleInterval = 5s;
+/// Changes are read over this interval, in which every block that is written often has one.
+constexpr Duration kChangeInterval = 200ms;
+constexpr int kChangePauseFactor = 50;
 constexpr size_t kMaxPatternCount = 64;
 constexpr Duration kSnapshotTimeout = 1s;
 /// A job holds its snapshot open, and with it the history.
@@ -46,6 +50,30 @@ void CacheWarmer::observe_scans(const ScanRequest& request, std::span<const Shar
   if (exec::has_index_filter(plan->filter, *descriptor.schema))
     return observe_lookup(request, descriptor.table_id, *std::move(plan));
   repeat_scan(request, descriptor, *std::move(plan));
+}
+
+void CacheWarmer::observe_changes(const ReadChangesRequest& request) {
+  if (change_lifetime_ || get_time() < next_change_time_ || request.scan.tablets.empty()) return;
+  const Tablet* tablet = registry_.find_tablet(request.scan.tablets.front());
+  if (tablet == nullptr || request.columns.empty()) return;
+  next_change_time_ = get_time() + kMinScanPause;
+  const std::vector<TabletId> tablet_ids =
+      list_replicas(tablet->get_descriptor()->table_id, /*is_leader=*/false);
+  if (tablet_ids.empty()) return;
+  const ReadChangesRequest own_request{
+      .scan = request.scan,
+      .earlier_timestamp = add_duration(request.scan.timestamp, -kChangeInterval),
+      .columns = request.columns};
+  start_job(
+      change_lifetime_, request.scan, tablet_ids,
+      [this, own_request](ReadInput input) {
+        return create_change_job(resources_, std::move(input), own_request, {},
+                                 TaskPriority::kLongScan);
+      },
+      [this](const ReadJob::Outcome& outcome) {
+        next_change_time_ =
+            get_time() + std::max(kMinScanPause, kChangePauseFactor * outcome.cpu_time);
+      });
 }
 
 void CacheWarmer::repeat_scan(const ScanRequest& request, const TabletDescriptor& descriptor,

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "io/lifetime.h"
+#include "protocol/view_protocol.h"
 #include "tserver/read/read_job.h"
 #include "tserver/tablet_registry.h"
 
@@ -26,6 +27,8 @@ class CacheWarmer {
 
   /// `plans` replaces that of `request`, and is not empty.
   void observe_scans(const ScanRequest& request, std::span<const SharedBytes> plans);
+  /// About once a second, reads the same columns of the followers' latest changes.
+  void observe_changes(const ReadChangesRequest& request);
 
  private:
   using JobFactory = std::move_only_function<std::shared_ptr<ReadJob>(ReadInput)>;
@@ -56,6 +59,8 @@ class CacheWarmer {
   TabletRegistry& registry_;
   std::optional<Lifetime> scan_lifetime_;
   MonotonicTime next_scan_time_;
+  std::optional<Lifetime> change_lifetime_;
+  MonotonicTime next_change_time_;
   std::optional<Lifetime> warm_up_lifetime_;
   std::map<std::pair<TableId, std::vector<ColumnId>>, LookupPattern> lookup_patterns_;
 };

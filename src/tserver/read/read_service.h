@@ -63,6 +63,7 @@ class ReadService {
                 .create_job = std::move(create_job),
                 .responder = std::move(responder)});
   }
+  CacheWarmer& get_warmer() { return warmer_; }
   ReadResources& get_resources() { return resources_; }
 
   uint64_t get_started_count() const { return started_count_; }

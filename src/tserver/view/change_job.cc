@@ -19,9 +19,9 @@ constexpr size_t kInitialRowCapacity = 32;
 class ChangeJob final : public ReadJob {
  public:
   ChangeJob(ReadResources& resources, ReadInput input, ReadChangesRequest request,
-            std::vector<uint64_t> recovery_epochs)
+            std::vector<uint64_t> recovery_epochs, TaskPriority priority)
       // Many light queries wait for a round, and a delayed one has more changes.
-      : ReadJob(resources, std::move(input), TaskPriority::kShortScan, Permit::kMaxMediumCpuTime),
+      : ReadJob(resources, std::move(input), priority, Permit::kMaxMediumCpuTime),
         request_(std::move(request)),
         recovery_epochs_(std::move(recovery_epochs)) {}
 
@@ -146,8 +146,10 @@ Result<std::string> ChangeJob::encode_response() {
   ByteWriter writer(result);
   writer.write_varint(epoch_sum);
   writer.write_varint(changes_.cost);
-  if (!omits_rows_) exec::write_changed_rows(writer, changes_.added_rows, changes_.removed_rows);
+  writer.write_varint(changes_.written_row_count);
+  if (!omits_rows_) exec::write_changed_rows(writer, changes_);
   response.partial_result = SharedBytes(std::move(result));
+  if (recovery_epochs_.empty()) return encode_scan_response(response);
   add_counters(
       {.corrected_row_count = changes_.added_rows.row_count + changes_.removed_rows.row_count});
   return encode_scan_response(response);
@@ -157,9 +159,10 @@ Result<std::string> ChangeJob::encode_response() {
 
 std::shared_ptr<ReadJob> create_change_job(ReadResources& resources, ReadInput input,
                                            ReadChangesRequest request,
-                                           std::vector<uint64_t> recovery_epochs) {
+                                           std::vector<uint64_t> recovery_epochs,
+                                           TaskPriority priority) {
   return std::make_shared<ChangeJob>(resources, std::move(input), std::move(request),
-                                     std::move(recovery_epochs));
+                                     std::move(recovery_epochs), priority);
 }
 
 }  // namespace nyala

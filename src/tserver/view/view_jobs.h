@@ -9,9 +9,10 @@ namespace nyala {
 std::shared_ptr<ReadJob> create_build_job(ReadResources& resources, ReadInput input,
                                           BuildViewRequest request);
 
-/// recovery_epochs has one element per target.
+/// recovery_epochs has one element per target, or none if the response is discarded.
 std::shared_ptr<ReadJob> create_change_job(ReadResources& resources, ReadInput input,
                                            ReadChangesRequest request,
-                                           std::vector<uint64_t> recovery_epochs);
+                                           std::vector<uint64_t> recovery_epochs,
+                                           TaskPriority priority = TaskPriority::kShortScan);
 
 }  // namespace nyala

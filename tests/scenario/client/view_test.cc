@@ -172,6 +172,21 @@ TEST_F(ViewTest, rebuilds_nothing_when_each_server_is_lost_and_returns) {
   EXPECT_EQ(get_build_count(), 1);
 }
 
+TEST_F(ViewTest, rebuilds_nothing_when_a_server_is_declared_lost) {
+  cluster_options_.master.repair_grace_period = 5s;
+  start_filled_cluster();
+  count_misses({1000, 1000});
+  const uint64_t fence_epoch = get_latest_snapshot().issued->fence_epoch;
+  cluster_->get_tservers()[0].get_machine().kill_process();
+  for (int64_t round = 1; round <= 30; ++round) {
+    increment_rows(0, 50);
+    EXPECT_EQ(count_misses({1000, 1000 + 50 * round}), 0);
+    get_simulation().run_for(500ms);
+  }
+  EXPECT_GT(get_latest_snapshot().issued->fence_epoch, fence_epoch);
+  EXPECT_EQ(get_build_count(), 1);
+}
+
 TEST_F(ViewTest, follows_a_moving_bound_and_gives_a_distant_window_another_view) {
   start_filled_cluster();
   count_misses({1000, 1000});
@@ -298,6 +313,37 @@ TEST_F(ViewTest, keeps_its_view_while_all_servers_are_down_and_their_pages_are_t
   EXPECT_EQ(count_misses({20'000, 20'400}), 0);
   EXPECT_GT(get_count(ViewCounter::kFailedRounds), 0);
   EXPECT_EQ(get_build_count(), 1);
+}
+
+TEST_F(ViewTest, keeps_the_changing_pages_of_its_columns_cached_on_servers_without_leaders) {
+  cluster_options_.tserver_count = 3;
+  cluster_options_.tserver.maintenance.max_unflushed_age = 1s;
+  CreateTable definition = make_count_table(1);
+  constexpr ColumnId kStaticColumn{3};
+  definition.schema.columns.push_back({kStaticColumn, "static", {TypeKind::kInt64}});
+  start_filled_cluster(definition);
+  WriteBatch batch = make_increments(0, 1000);
+  batch.spec.assignments = {{.column = kStaticColumn}};
+  batch.rows.columns[1] = batch.rows.columns[0];
+  write_batches({batch});
+  get_simulation().run_for(5s);
+  const SimulatedNode* leader = &find_leader(0);
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    if (&node == leader) continue;
+    node.get_machine().kill_process();
+    check_ok(node.start_server());
+    get_simulation().run_for(2s);
+  }
+  ScanPlan plan = make_totals_plan();
+  plan.aggregates.push_back({AggregateKind::kSum, get_column(kStaticColumn)});
+  for (int64_t round = 2; round < 40; ++round) {
+    increment_rows(0, 1000);
+    EXPECT_EQ(get_totals(check_ok(collect_rows(plan))), Totals(1000, 1000 * round));
+    get_simulation().run_for(100ms);
+  }
+  const double load_count = sum_metric("nyala_storage_page_loads_total");
+  check_ok(collect_rows(plan, {.replica_preference = ReplicaPreference::kFollower}));
+  EXPECT_EQ(sum_metric("nyala_storage_page_loads_total"), load_count);
 }
 
 TEST_F(ViewTest, serves_an_earlier_snapshot_only_if_it_is_recent) {
@@ -454,7 +500,7 @@ TEST_F(ViewTest, keeps_its_constants_in_the_key_if_a_row_of_another_slice_has_an
   EXPECT_GT(get_hit_count(), 0);
 }
 
-TEST_F(ViewTest, builds_its_view_again_after_a_truncation_or_a_split) {
+TEST_F(ViewTest, builds_its_view_again_after_a_truncation_but_not_after_a_split) {
   start_filled_cluster();
   count_misses({1000, 1000});
   for (int round = 0; round < 40; ++round) read_totals();
@@ -464,15 +510,20 @@ TEST_F(ViewTest, builds_its_view_again_after_a_truncation_or_a_split) {
   EXPECT_EQ(get_count(ViewCounter::kTableFeedEnds), 1);
   EXPECT_EQ(get_count(ViewCounter::kFeedDrops), 1);
   check_ok(run_operation<void>(
-      [&](auto on_done) { client_->set_tablet_count(table_->name, 16, std::move(on_done)); }));
+      [&](auto on_done) { client_->set_tablet_count(table_->name, 64, std::move(on_done)); }));
+  // That has changed the schema version, and the splits follow.
+  EXPECT_LE(count_misses({10, 10}), 2);
+  EXPECT_LT(client_->get_newest_table(table_)->tablets.size(), 64);
   for (int64_t round = 1; round <= 100; ++round) {
     increment_rows(0, 10);
     EXPECT_EQ(read_totals(), Totals(10, 10 + 10 * round));
     get_simulation().run_for(200ms);
   }
-  EXPECT_EQ(client_->get_newest_table(table_)->tablets.size(), 16);
+  EXPECT_EQ(client_->get_newest_table(table_)->tablets.size(), 64);
   increment_rows(0, 10);
   EXPECT_EQ(count_misses({10, 1020}), 0);
+  EXPECT_EQ(get_build_count(), 3);
+  EXPECT_EQ(get_count(ViewCounter::kGaps), 0);
 }
 
 TEST_F(ViewTest, sees_the_rows_of_a_range_that_was_added_after_its_build) {

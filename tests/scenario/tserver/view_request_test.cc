@@ -69,8 +69,7 @@ TEST_F(ViewRequestTest, omits_the_changes_of_too_many_rows_but_still_covers_its_
         check_ok(run_call<ScanResponse>(find_leader(), kReadChangesMethod, request));
     EXPECT_EQ(response.covered_tablets, request.scan.tablets);
     ByteReader reader(response.partial_result.get_view());
-    reader.read_varint();
-    reader.read_varint();
+    for (int field = 0; field < 3; ++field) reader.read_varint();
     return !reader.is_at_end();
   };
   EXPECT_TRUE(has_rows(200));
@@ -108,7 +107,8 @@ TEST_F(ViewRequestTest, rejects_invalid_requests_for_a_build) {
   const Expression text = make_column(kTextColumn);
   EXPECT_EQ(find_build_error({.projections = {text}, .sort_keys = {{0}}, .limit = 1}),
             ErrorCode::kInvalidArgument);
-  EXPECT_EQ(find_build_error({.aggregates = {{AggregateKind::kMax, text}}, .is_aggregation = true}),
+  EXPECT_EQ(find_build_error(
+                {.aggregates = {{AggregateKind::kNumericSum, text}}, .is_aggregation = true}),
             ErrorCode::kInvalidArgument);
   EXPECT_EQ(find_build_error({.aggregates = {{AggregateKind::kMax}}, .is_aggregation = true}),
             ErrorCode::kInvalidArgument);

@@ -9,12 +9,13 @@ from sql.write_comparison import fetch_rows, observe_statement
 
 COLUMNS = (
     "id bigint PRIMARY KEY, region text, depot int, weight int, price numeric(12, 2),"
-    " ratio float8, created_at timestamptz"
+    " ratio float8, created_at timestamptz, delay interval"
 )
 # The ratios are multiples of 1/4, so their sums are exact in any order.
 INSERT = (
     "INSERT INTO {} SELECT i, nullif('r' || i % 5, 'r4'), i % 7, nullif(i * 37 % 101, 0),"
-    " i * 13 % 997 / 8.0, i % 9 / 4.0, timestamptz '2027-01-01' + i * interval '1 minute'"
+    " i * 13 % 997 / 8.0, i % 9 / 4.0, timestamptz '2027-01-01' + i * interval '1 minute',"
+    " make_interval(months => i % 3, days => i % 5 - 2, secs => i)"
     " FROM generate_series({}, {}) i"
 )
 WINDOW = "created_at >= timestamptz '2027-01-01 00:00+00' + {step} * interval '7 minutes'"
@@ -28,6 +29,8 @@ SINGLE_SCAN_QUERIES = [
     " ORDER BY 2 DESC, 1 LIMIT 5",
     f"SELECT region, count(*), max(weight) FROM orders WHERE {WINDOW} GROUP BY 1",
     "SELECT count(*) FROM orders WHERE id > 3 * {step} AND id <= 1500 + 5 * {step}",
+    "SELECT depot, min(region), max(region), round(var_pop(ratio)::numeric, 9), sum(delay)"
+    " FROM orders GROUP BY 1",
     "SELECT id, region, price FROM orders ORDER BY price DESC, id LIMIT 7",
     "SELECT id, weight FROM orders WHERE depot = {slice} ORDER BY weight NULLS FIRST, id LIMIT 4",
     f"SELECT id FROM orders WHERE {WINDOW} ORDER BY created_at DESC, id LIMIT 3 OFFSET 2",
