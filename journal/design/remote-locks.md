@@ -10,7 +10,7 @@ Every other catalog worker takes them as `ShareLock`, which blocks no reader, an
 | Event | Handled by |
 |---|---|
 | A gateway is slow, paused or cut off | The eviction that any entry of the log causes. It serves again only with the lock |
-| A gateway starts, or the leading master changes | The log |
+| A gateway starts, or the leading master changes | The log. The masters store a checkpoint's position as before the first lock that exists: a review found that it could otherwise hide one |
 | The worker restarts | It crashes the gateway's sessions, and the next worker reads the locks from the log. A plain exit was tried first: PostgreSQL then leaks the session locks, and releasing them would wake the writers |
 | The replay yields to a deadlock | It runs in a subtransaction, because an abort at the top level releases session locks. Its next attempt waits for the relation's readers, which the watchdog can then end. Without that, PostgreSQL rejected each attempt at once, and the replay never finished |
 | A writer holds the relation | The watchdog ends it after 3 s, as it would at the replay. `lock_timeout` ends the wait earlier |
@@ -32,5 +32,7 @@ But the reservations, the DDL queue and the priorities serve native writers and 
 
 **Cost.** Such a statement in a block appends one entry and waits for the gateways, and a rollback appends another. A statement that commits by itself appends none, and no read or write has a new step.
 A block that keeps a view's table now also gets 40001 if it is idle beside that view's writer, because nothing predicts any longer that the write was harmless.
+
+A wait of the statistics worker for an unreserved table counts as that of a writer. An error of the catalog worker restarts all sessions while it holds a lock.
 
 **Tests.** `tests/sql/ddl/test_remote_locks.py`, `test_locks_between_gateways.py` and `test_writer_locks.py`.

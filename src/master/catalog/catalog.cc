@@ -59,6 +59,17 @@ void mark_redundant_entries(const pb::MarkRedundantDdlRequest& request,
       std::max(first_entry.last_redundant_position(), request.last_position()));
 }
 
+/// Returns by ID the positions of the pb::RelationLocks that have not ended.
+std::map<uint64_t, uint64_t> list_relation_locks(const Catalog& catalog) {
+  std::map<uint64_t, uint64_t> positions;
+  for (const pb::DdlEntry& entry :
+       catalog.get_ddl_log() | std::views::drop(catalog.get_definition_position())) {
+    if (entry.has_relation_lock()) positions[entry.request_id()] = entry.position();
+    for (const uint64_t lock_id : entry.released_lock_ids()) positions.erase(lock_id);
+  }
+  return positions;
+}
+
 /// Gateways could not show a table that has the name of a view or sequence. PostgreSQL has already
 /// checked the names in a gateway's own request, which may also have released one.
 Result<void> check_native_table_names(const pb::ChangeCatalogRequest& request,
@@ -746,13 +757,9 @@ Result<void> Catalog::check_preconditions(const pb::ChangeCatalogRequest& reques
 
 bool Catalog::holds_relation_locks(const pb::ChangeCatalogRequest& request) const {
   if (request.required_lock_ids().empty()) return true;
-  std::set<uint64_t> lock_ids;
-  for (const pb::DdlEntry& entry : ddl_log_ | std::views::drop(definition_position_)) {
-    if (entry.has_relation_lock()) lock_ids.insert(entry.request_id());
-    for (const uint64_t lock_id : entry.released_lock_ids()) lock_ids.erase(lock_id);
-  }
+  const auto locks = list_relation_locks(*this);
   return std::ranges::all_of(request.required_lock_ids(),
-                             [&](uint64_t lock_id) { return lock_ids.contains(lock_id); });
+                             [&](uint64_t lock_id) { return locks.contains(lock_id); });
 }
 
 bool Catalog::has_conflicting_entry(const pb::ChangeCatalogRequest& request) const {
@@ -814,7 +821,11 @@ Result<void> Catalog::save_checkpoint(const pb::CatalogCheckpoint& checkpoint) {
                       "the checkpoint has DDL that the masters lack: position={}",
                       checkpoint.position());
   }
-  checkpoints_.add_checkpoint(checkpoint);
+  // A gateway that loads it must still read the locks, since which no definition has changed.
+  pb::CatalogCheckpoint stored = checkpoint;
+  for (const uint64_t position : list_relation_locks(*this) | std::views::values)
+    stored.set_position(std::min(stored.position(), position - 1));
+  checkpoints_.add_checkpoint(stored);
   return {};
 }
 

@@ -81,8 +81,8 @@ def test_invalid_locks_are_rejected(gateway_pair, owner):
     assert try_statement(owner, "LOCK t") == "25P01"
     assert try_statement(owner, "SELECT; LOCK pg_class") == "0A000"
     assert try_statement(owner, "SELECT; LOCK missing") == "42P01"
-    assert try_statement(gateway_pair.open_role_session(0), "SELECT; LOCK t") == "42501"
     owner.execute("BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE")
     assert try_statement(gateway_pair.open_session(0), "SELECT; LOCK t NOWAIT") == "55P03"
+    assert try_statement(gateway_pair.open_role_session(0), "SELECT; LOCK t NOWAIT") == "42501"
     gateway_pair.open_session(1).execute("INSERT INTO t VALUES (1)")
     assert try_statement(owner, "COMMIT") == "COMMIT"

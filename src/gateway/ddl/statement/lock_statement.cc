@@ -11,10 +11,12 @@
 #include "gateway/transaction/gateway_transaction.h"
 #include "gateway/transaction/relation_locks.h"
 #include "gateway/transaction/table_reads.h"
+#include "gateway/transaction/view_privileges.h"
 
 extern "C" {
 #include <catalog/namespace.h>
 #include <storage/lmgr.h>
+#include <utils/acl.h>
 }
 
 namespace nyala {
@@ -44,6 +46,13 @@ std::vector<Oid> list_named_relations(const LockStmt* statement) {
     relation_ids.push_back(pg_call([&] { return RangeVarGetRelid(name, NoLock, false); }));
     if (relation_ids.back() < FirstNormalObjectId)
       throw_unsupported("a system catalog cannot be locked against other gateways");
+    // PostgreSQL's own check follows the wait for other DDL.
+    pg_call([&] {
+      if (!can_exclude_writers(relation_ids.back())) {
+        aclcheck_error(ACLCHECK_NO_PRIV, get_relkind_objtype(get_rel_relkind(relation_ids.back())),
+                       name->relname);
+      }
+    });
   }
   return relation_ids;
 }
