@@ -3,9 +3,8 @@
 //   fan_out_echo serve HOST:PORT
 //   fan_out_echo probe HOST:PORT...
 //
-// A probe prints one line per round until it is killed: the Unix time, and when half, 90% and all
-// of the servers had answered, in ms. It leaves out a server that has not answered an earlier
-// round.
+// A probe prints one line per round until it is killed: the Unix time, and when each server had
+// answered, in ms. It leaves out a server that has not answered an earlier round, and prints -1.
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <poll.h>
@@ -76,7 +75,7 @@ struct Peer {
   bool is_answer_pending = false;
 };
 
-/// Returns the times of the answers in ms, in ascending order.
+/// Returns the time of each peer's answer in ms, or -1.
 std::vector<double> run_round(std::vector<Peer>& peers) {
   for (Peer& peer : peers) {
     if (peer.is_answer_pending)
@@ -84,26 +83,29 @@ std::vector<double> run_round(std::vector<Peer>& peers) {
   }
   const Clock::time_point start_time = Clock::now();
   std::vector<pollfd> events;
-  size_t sent_count = 0;
+  size_t pending_count = 0;
   for (Peer& peer : peers) {
     const bool is_sent = !peer.is_answer_pending && send_byte(peer.descriptor);
     events.push_back({is_sent ? peer.descriptor : -1, POLLIN, 0});
     peer.is_answer_pending = true;
-    sent_count += is_sent;
+    pending_count += is_sent;
   }
-  std::vector<double> times;
+  std::vector<double> times(peers.size(), -1);
   const auto get_elapsed_ms = [&] {
     return std::chrono::duration<double, std::milli>(Clock::now() - start_time).count();
   };
-  while (times.size() < sent_count && poll(events.data(), events.size(), kRoundTimeout / 1ms) > 0) {
+  while (pending_count > 0 && poll(events.data(), events.size(), kRoundTimeout / 1ms) > 0) {
     for (size_t index = 0; index < peers.size(); ++index) {
       if (events[index].revents == 0) continue;
       peers[index].is_answer_pending = !receive_byte(events[index].fd);
       events[index].fd = -1;
-      times.push_back(get_elapsed_ms());
+      times[index] = get_elapsed_ms();
+      --pending_count;
     }
   }
-  times.resize(sent_count, get_elapsed_ms());
+  for (size_t index = 0; index < peers.size(); ++index) {
+    if (events[index].fd >= 0) times[index] = get_elapsed_ms();
+  }
   return times;
 }
 
@@ -114,11 +116,10 @@ int probe_servers(const std::vector<std::string>& addresses) {
     const Clock::time_point start_time = Clock::now();
     const std::chrono::duration<double> unix_time =
         std::chrono::system_clock::now().time_since_epoch();
-    if (const std::vector<double> times = run_round(peers); !times.empty()) {
-      std::printf("%.3f %.2f %.2f %.2f\n", unix_time.count(), times[times.size() / 2],
-                  times[times.size() * 9 / 10], times.back());
-      if (std::fflush(stdout) != 0) return 1;
-    }
+    std::printf("%.3f", unix_time.count());
+    for (const double time : run_round(peers)) std::printf(" %.1f", time);
+    std::puts("");
+    if (std::fflush(stdout) != 0) return 1;
     std::this_thread::sleep_until(start_time + kRoundInterval);
   }
 }

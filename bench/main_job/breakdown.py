@@ -35,12 +35,17 @@ RATES = (
     ("threads waiting for a core", "core_wait_seconds", 1),
     ("received MB/s", "received_bytes", 1e-6),
     ("sent MB/s", "sent_bytes", 1e-6),
+    ("retransmitted segments/s", "retransmitted_segments", 1),
     ("disk writes MB/s", "disk_written_bytes", 1e-6),
     ("disk reads MB/s", "disk_read_bytes", 1e-6),
     ("elections won/s", "nyala_raft_elections_won_total", 1),
     ("reads/s", "nyala_scan_seconds_count", 1),
 )
-GAUGES = (("leaders", "nyala_tablet_leaders", 1), ("stored GB", "nyala_disk_bytes", 1e-9))
+GAUGES = (
+    ("leaders", "nyala_tablet_leaders", 1),
+    ("slow", "nyala_slow_server", 1),
+    ("stored GB", "nyala_disk_bytes", 1e-9),
+)
 MIN_PRINTED_VALUE = 0.005
 
 Sample = dict[str, float]

@@ -41,7 +41,15 @@ class Run:
         self.end_time: float = self.start_time + self.report["duration_seconds"]
         lines = report_path.with_name(f"{self.name}.echo").read_text().splitlines()
         rows = ([float(field) for field in line.split()] for line in lines)
-        self.echo_rounds = [row[1:] for row in rows if self.contains_time(row[0])]
+        answer_times = (
+            [time for time in row[1:] if time >= 0] for row in rows if self.contains_time(row[0])
+        )
+        # When half, 90% and all of the servers had answered.
+        self.echo_rounds = [
+            [get_percentile(times, percent) for percent in (50, 90, 100)]
+            for times in answer_times
+            if times
+        ]
 
     def contains_time(self, unix_time: float) -> bool:
         return self.start_time <= unix_time <= self.end_time

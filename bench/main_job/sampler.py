@@ -32,6 +32,8 @@ def sample_machine(sample: Sample) -> None:
         fields = line.replace(":", " ").split()
         for name, index in (("received_bytes", 1), ("sent_bytes", 9)):
             sample[name] = max(sample[name], int(fields[index]))
+    names, counts = re.findall(r"^Tcp: (.*)", Path("/proc/net/snmp").read_text(), re.MULTILINE)
+    sample["retransmitted_segments"] = int(counts.split()[names.split().index("RetransSegs")])
 
 
 def sample_tablet_server(sample: Sample, process_id: int) -> None:
