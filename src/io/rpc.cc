@@ -371,6 +371,11 @@ std::weak_ptr<void> RpcResponder::track_call() const {
   return session->tracked_calls[call_id_].get_token();
 }
 
+PeerRole RpcResponder::get_caller_role() const {
+  const std::shared_ptr<RpcSession> session = session_.lock();
+  return session ? session->get_role() : PeerRole::kReadOnly;
+}
+
 void RpcResponder::send_response(std::string_view response) const { send_bytes(response, nullptr); }
 
 void RpcResponder::send_shared_response(const SharedBytes& response) const {

@@ -104,6 +104,8 @@ class RpcResponder {
   bool has_same_connection(const RpcResponder& other) const {
     return !session_.owner_before(other.session_) && !other.session_.owner_before(session_);
   }
+  /// The lowest role once the caller has disconnected.
+  PeerRole get_caller_role() const;
 
  private:
   /// `owner` is null, or has the bytes of `response`.

@@ -237,6 +237,10 @@ void ReadService::start_read(Read read) {
   auto owned_read = std::make_unique<Read>(std::move(read));
   const ScanRequest& request = owned_read->request;
   if (is_latest) return fetch_snapshot(std::move(owned_read));
+  // The next writes are stamped above the snapshot, and would otherwise need a fetch to issue it.
+  if (owned_read->responder.get_caller_role() >= PeerRole::kReadWrite) {
+    timestamps_.adopt_client_fetch(request.issued);
+  }
   wait_until_safe(request.tablets, request.timestamp, request.issued, request.timeout,
                   [this, read = std::move(owned_read)](Result<ReadGrant> grant) mutable {
                     wait_for_execution(std::move(read), std::move(grant), WaitTarget::kExecuted);

@@ -163,13 +163,15 @@ bool TimestampSource::is_up_to_date(const IssuedTimestamp& issued) const {
          issued.fence_epoch <= membership_.get_adopted_fence().epoch();
 }
 
+bool TimestampSource::adopt_client_fetch(const IssuedTimestamp& issued) {
+  if (!is_up_to_date(issued) || !host_.observe_client_timestamp(issued.timestamp)) return false;
+  issued_tick_ = std::max(issued_tick_, round_down_to_tick(issued.timestamp));
+  return true;
+}
+
 void TimestampSource::admit_write(const IssuedTimestamp& issued, std::function<bool()> is_abandoned,
                                   CompletionCallback on_done) {
-  // A client that may write could overwrite every row, so its claim needs no proof.
-  if (is_up_to_date(issued) && host_.observe_client_timestamp(issued.timestamp)) {
-    issued_tick_ = std::max(issued_tick_, round_down_to_tick(issued.timestamp));
-    return on_done(membership_.check_fence());
-  }
+  if (adopt_client_fetch(issued)) return on_done(membership_.check_fence());
   TimestampWaiter waiter{.min_fetch_number = fetcher_.get_next_fetch_number(),
                          .is_expired = std::move(is_abandoned)};
   wait_for_fetch(std::move(waiter), std::move(on_done));

@@ -25,6 +25,9 @@ class TimestampSource {
                   TimestampMembership& membership, ServerId server_id, Address local_address,
                   std::vector<Address> master_addresses);
 
+  /// Takes a fetch for issued, unless it is stale or invalid. Requires a caller that may write: it
+  /// could overwrite every row, so its claim needs no proof.
+  bool adopt_client_fetch(const IssuedTimestamp& issued);
   /// After success, this server stamps above everything that was issued before the write began.
   /// `issued` is WriteRequest::issued. The wait also ends once `is_abandoned` returns true.
   void admit_write(const IssuedTimestamp& issued, std::function<bool()> is_abandoned,
@@ -88,7 +91,7 @@ class TimestampSource {
   RpcClient rpc_client_;
   TimestampVoter voter_;
   TimestampFetcher fetcher_;
-  /// The greatest result of this server's fetches, and of those that writes have carried.
+  /// The greatest result of this server's fetches, and of those of adopt_client_fetch.
   Timestamp issued_tick_;
   FetchNumber finished_fetch_number_;
 };

@@ -384,6 +384,30 @@ TEST_F(CommitOrderTest, requests_to_several_servers_share_the_fetch_of_their_cli
   EXPECT_EQ(sum_metric(kFetchMetric), fetch_count);
 }
 
+TEST_F(CommitOrderTest, a_write_that_a_scan_has_overtaken_needs_no_fetch_of_its_server) {
+  start_cluster(make_count_table(8));
+  increment_rows(0, 100);
+  get_simulation().run_for(5s);
+  get_simulation().set_send_delay("client", 20ms, 1);
+  Client reader(cluster_->create_client_environment("reader"), client_options_);
+  const TableHandle table = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { reader.open_table(table_->name, on_result); }));
+  const auto scan_table = [&] {
+    check_ok(run_operation<ScanResult>([&](auto on_result) {
+      reader.collect_rows(table, {.aggregates = {{}}, .is_aggregation = true}, {}, on_result);
+    }));
+  };
+  scan_table();
+  const double fetch_count = sum_metric(kFetchMetric);
+  const WriteBatch batch = make_increments(0, 100);
+  for (int round = 0; round < 10; ++round) {
+    check_ok(session_->submit_write(table_, {&batch, 1}, {},
+                                    [](const WriteResult& result) { EXPECT_FALSE(result.error); }));
+    while (session_->get_unfinished_count() != 0) scan_table();
+  }
+  EXPECT_EQ(sum_metric(kFetchMetric), fetch_count);
+}
+
 TEST_F(CommitOrderTest, the_servers_of_a_large_cluster_share_the_fetches_of_proxies) {
   constexpr size_t kServerCount = 100;
   start_servers(kServerCount, 1);
