@@ -16,6 +16,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [No round trip per row](design/batched-lookups.md)
 - [A benchmark that shows the slowest machine](design/benchmark-of-slow-machines.md)
 - [Broken links and slow name lookups](design/broken-links.md)
+- [Leaving a machine during its brownout](design/brownouts.md)
 - [The bulk writer](design/bulk-writer.md)
 - [Catalog checkpoints](design/catalog-checkpoints.md)
 - [One pass over all tablets](design/catalog-reconciliation.md)
@@ -183,6 +184,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Runs on separate machines](results/separate-machines.md)
 - [Sixty machines](results/sixty-machines.md)
 - [The speed of 0.5.0 against 0.4.0](results/speed-of-0.5.0.md)
+- [What the slowest of 60 machines costs](results/stalls-of-shared-machines.md)
 - [Sustained load, with 0.2.0](results/sustained-load.md)
 - [Twelve machines](results/twelve-machines.md)
 - [Upgrade and packages of 0.5.0](results/upgrade-and-packages-of-0.5.0.md)

@@ -8,6 +8,7 @@
 namespace nyala {
 namespace {
 
+constexpr Duration kMinReportedSlowDuration = std::chrono::seconds(15);
 /// A gateway holds no data, so one that stays away has probably been retired.
 constexpr Duration kGatewayRetention = std::chrono::minutes(10);
 
@@ -46,7 +47,9 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
   server.previous_heartbeat_time = std::exchange(server.heartbeat_time, now_);
   server.is_disk_full = request.is_disk_full();
   server.rejects_replicas = request.rejects_replicas();
-  server.is_slow = request.is_slow();
+  server.slow_start_time =
+      request.is_slow() ? std::optional(server.slow_start_time.value_or(now_)) : std::nullopt;
+  server.is_slow = now_ - server.slow_start_time.value_or(now_) >= kMinReportedSlowDuration;
   server.is_repair_requested = false;
   server.capacity = request.capacity();
   server.is_relayed = request.is_relayed();

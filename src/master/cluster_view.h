@@ -116,6 +116,9 @@ struct ServerView {
   bool has_full_report = false;
   bool is_disk_full = false;
   bool rejects_replicas = false;
+  /// Set while it reports that it is slow.
+  std::optional<MonotonicTime> slow_start_time;
+  /// It has been slow for longer than shared machines often are.
   bool is_slow = false;
   /// Since its last heartbeat, the operator has ended the wait for its rack.
   bool is_repair_requested = false;

@@ -22,6 +22,8 @@ constexpr std::array<size_t, 3> kEarlyOfferTicks{3, 6, 12};
 constexpr size_t kMaxBlockedTicks = 4 * kTicksPerFailureTimeout;
 /// An election that has just begun is expected to end within this part of the failure timeout.
 constexpr int kExpectationDivisor = 40;
+/// A transfer waits for its former leader three times.
+constexpr int kSlowExpectationDivisor = 8;
 /// Followers keep their recent entries while less than this fraction of the log cache is used.
 constexpr size_t kFollowerCacheDivisor = 4;
 /// A follower applies when this much has accumulated, and at these intervals.
@@ -92,11 +94,17 @@ ServerId HostedReplica::get_expected_leader() const {
   return is_pending ? expected_leader_id_ : ServerId{};
 }
 
+bool HostedReplica::has_slow_leader() const {
+  return context_.transport->get_condition(group_.get_leader_id()) >
+         context_.transport->get_own_condition();
+}
+
 void HostedReplica::expect_leader(ServerId server_id, Term term) {
   expected_leader_id_ = server_id;
   expected_term_ = term;
-  expectation_end_time_ =
-      context_.loop.get_monotonic_time() + context_.options.failure_timeout / kExpectationDivisor;
+  expectation_end_time_ = context_.loop.get_monotonic_time() +
+                          context_.options.failure_timeout /
+                              (has_slow_leader() ? kSlowExpectationDivisor : kExpectationDivisor);
 }
 
 LeaderHint HostedReplica::get_leader_hint() const {
@@ -599,11 +607,15 @@ void HostedReplica::handle_leadership_offer(LogIndex term_start_index) {
 
 void HostedReplica::choose_quorum() {
   if (context_.options.hedge_delay == Duration()) return;
+  constexpr uint64_t kMaxDelayMs = 1023;
   // All groups that this server leads choose from one order, so that few peers get urgent frames.
   group_.choose_quorum([&](ServerId server_id) {
     const auto tie_breaker = static_cast<uint32_t>(context_.options.server_id - server_id);
-    return uint64_t{context_.transport->get_condition(server_id) == ServerCondition::kNormal}
-               << 63 |
+    const PeerTransport& transport = *context_.transport;
+    const auto delay_ms =
+        duration_cast<std::chrono::milliseconds>(transport.get_slow_round_trip(server_id));
+    return uint64_t{transport.get_condition(server_id) == ServerCondition::kNormal} << 63 |
+           (kMaxDelayMs - std::min<uint64_t>(delay_ms.count(), kMaxDelayMs)) << 53 |
            uint64_t{context_.followed_group_counts[server_id]} << 32 | tie_breaker;
   });
 }
@@ -638,7 +650,8 @@ bool HostedReplica::request_leadership(bool has_capacity) {
       has_apply_backlog() || !group_.can_lead() || !may_lead()) {
     return false;
   }
-  next_transfer_tick_ = context_.tick_count + kTicksPerTransferAttempt;
+  next_transfer_tick_ = context_.tick_count +
+                        (has_slow_leader() ? kTicksPerFailureTimeout : kTicksPerTransferAttempt);
   expect_leader(context_.options.server_id, get_term() + 1);
   group_.request_leadership(/*is_for_excess=*/is_preceded_by(group_.get_leader_id()));
   return true;

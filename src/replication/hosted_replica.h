@@ -34,6 +34,8 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   }
   /// Returns the candidate of a takeover, transfer or election that has just begun, or zero.
   ServerId get_expected_leader() const;
+  /// True if the leader's ServerCondition is worse than this server's.
+  bool has_slow_leader() const;
   LeaderHint get_leader_hint() const override;
   /// For a tombstone: the other members of its last configuration in turn, until a restart.
   LeaderHint choose_former_peer();

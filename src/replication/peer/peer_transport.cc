@@ -76,8 +76,10 @@ std::string format_delays(const DelaySummary& summary) {
 }
 
 void log_condition(const SlowServerDetector& detector) {
-  constexpr std::array kDescriptions{"no longer", "lastingly", "stalled, and far"};
-  spdlog::warn(
+  constexpr std::array kDescriptions{"no longer", "now", "stalled, and far"};
+  spdlog::log(
+      detector.get_condition() == ServerCondition::kStalled ? spdlog::level::warn
+                                                            : spdlog::level::info,
       "this server is {} slower than its peers: round_trip_ms={} wal_write_ms={} worker_wait_ms={} "
       "(typical/recurring/current) pause_percent={}",
       kDescriptions[std::to_underlying(detector.get_condition())],
@@ -130,9 +132,9 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
       peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
                                  "Times that a Raft peer went down.")),
       slow_gauge_(get_gauge(environment.get_metrics(), "nyala_slow_server",
-                            "1 while this server is lastingly slower than its peers.")),
+                            "1 while this server is slower than its peers.")),
       round_trip_gauge_(get_gauge(environment.get_metrics(), "nyala_peer_round_trip_seconds",
-                                  "Typical round trip of the second slowest link.")) {
+                                  "Typical round trip of the median link.")) {
   rpc_client_.set_disconnect_callback(
       [this](const Address& address, bool) { handle_disconnect(address); });
   rpc_client_.enable_relays([this](const Address&) { return list_relay_addresses(); });
@@ -537,6 +539,8 @@ void PeerTransport::compare_response_times(const WorkerSample& workers) {
   }
   std::vector<PeerTiming> timings;
   size_t impaired_count = 0;
+  size_t measured_count = 0;
+  size_t delayed_count = 0;
   for (auto& [server_id, peer] : peers_) {
     peer.round_trip = peer.round_trips.finish_tick();
     if (peer.round_trip.mean != Duration() || peer.ticks_since_send <= 1) {
@@ -549,7 +553,15 @@ void PeerTransport::compare_response_times(const WorkerSample& workers) {
     peer.timing.link = peer.round_trip_history.add_tick(
         peer.round_trip, std::exchange(peer.reported_round_trip, {}), workers.loop_load);
     if (peer.is_up) timings.push_back(peer.timing);
+    if (!peer.is_up || peer.round_trip.mean == Duration()) continue;
+    ++measured_count;
+    if (!slow_detector_.is_slow_round_trip(peer.round_trip.mean)) continue;
+    ++delayed_count;
+    // An idle link would need twice as long for a verdict.
+    open_frame(peer);
   }
+  const bool is_delayed = delayed_count > std::max<size_t>(1, measured_count / 2);
+  undelayed_tick_count_ = is_delayed ? 0 : undelayed_tick_count_ + 1;
   const bool was_slow = get_own_condition() != ServerCondition::kNormal;
   slow_detector_.handle_tick(timings, workers);
   const bool is_slow = get_own_condition() != ServerCondition::kNormal;
@@ -570,8 +582,9 @@ void PeerTransport::compare_response_times(const WorkerSample& workers) {
 }
 
 void PeerTransport::probe_links(size_t remaining_count, bool probes_all_links) {
-  const auto is_suspect = [](const Peer& peer) {
+  const auto is_suspect = [this](const Peer& peer) {
     return peer.is_up && peer.shares_group && peer.suspect_tick_count > 0 &&
+           !slow_detector_.is_slow_round_trip(peer.timing.link.typical) &&
            peer.timing.condition == ServerCondition::kNormal;
   };
   const size_t suspect_link_count =
@@ -580,6 +593,7 @@ void PeerTransport::probe_links(size_t remaining_count, bool probes_all_links) {
   bool has_probed_link = false;
   for (auto& [server_id, peer] : peers_) {
     if (!peer.is_up || !peer.shares_group) continue;
+    if (!probes_all_links && slow_detector_.is_slow_round_trip(peer.timing.link.typical)) continue;
     const bool is_slow =
         std::max(peer.timing.condition, get_own_condition()) != ServerCondition::kNormal;
     const bool needs_samples = counts_by_suspicion[is_suspect(peer)]++ < suspect_link_count;
@@ -600,6 +614,13 @@ Duration PeerTransport::get_own_round_trip() const {
   }
   std::ranges::sort(round_trips);
   return round_trips.empty() ? Duration() : round_trips[round_trips.size() / 4];
+}
+
+Duration PeerTransport::get_slow_round_trip(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && slow_detector_.is_slow_round_trip(peer->timing.link.typical)
+             ? peer->timing.link.typical
+             : Duration();
 }
 
 ServerCondition PeerTransport::get_condition(ServerId server_id) const {

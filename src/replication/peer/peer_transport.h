@@ -96,6 +96,10 @@ class PeerTransport {
   LeaderLoad get_leader_load(ServerId server_id) const {
     return find_peer(server_id)->health.leader_load;
   }
+  /// Returns the typical round trip of a link that is slow, and otherwise zero.
+  Duration get_slow_round_trip(ServerId server_id) const;
+  /// True if most links were slow in one tick of the last failure timeout. That precedes a verdict.
+  bool has_recent_delay() const { return undelayed_tick_count_ < kTicksPerFailureTimeout; }
   /// See LoopLoad::is_saturated.
   bool is_saturated() const { return is_saturated_; }
 
@@ -216,7 +220,7 @@ class PeerTransport {
   void reconnect_peer(const Peer& peer);
   void compare_response_times(const WorkerSample& workers);
   /// Pings the links of slow servers, or all. They may carry too few frames to show packet loss or
-  /// a growing queue.
+  /// a growing queue. A link that is typically slow needs no such samples.
   void probe_links(size_t remaining_count, bool probes_all_links);
 
   Environment& environment_;
@@ -235,6 +239,7 @@ class PeerTransport {
   MonotonicTime last_tick_time_;
   ServerHealth health_;
   bool is_saturated_ = false;
+  size_t undelayed_tick_count_ = kTicksPerFailureTimeout;
   size_t full_peer_count_ = 0;
   WorkerProbe worker_probe_;
   SlowServerDetector slow_detector_;

@@ -19,18 +19,24 @@ struct OutlierLimit {
 };
 
 /// By ServerResource. Flushes, merges and copies slow a healthy server's WAL for seconds.
-constexpr std::array<OutlierLimit, kResourceCount> kTypicalLimits{{{2, 2}, {3, 3}, {1.5, 2}}};
+constexpr std::array<OutlierLimit, kResourceCount> kTypicalLimits{{{1.5, 2}, {3, 3}, {1.5, 2}}};
 constexpr OutlierLimit kRecurringLimit{2, 8};
-/// Of the current delay over the peak. Such a server soon makes all queries wait for admission,
-/// which a slow WAL does not.
+/// Of the workers' current delay over the peak. Such a server soon makes all queries wait for
+/// admission.
 constexpr OutlierLimit kCurrentLimit{3, 10};
 /// A stall exceeds both: the first over the peak, and the second over the typical delay.
 constexpr OutlierLimit kStallPeakLimit{2, 250};
 constexpr OutlierLimit kStallTypicalLimit{10, 0};
-/// The part of the tolerated excess of a typical delay or a stall that remains while the server is
-/// slow.
+/// The part of the tolerated excess of a typical delay, a stall or the pauses that remains while
+/// the server is slow.
 constexpr double kRecoveryTolerance = 0.5;
-constexpr size_t kTypicalTickCount = 32;
+/// It applies for this many ticks after an outlier. Then the fault has ended, and noise must not
+/// prolong it.
+constexpr size_t kRecoveryToleranceTickCount = 32;
+/// A relapse within this multiple of the recovery time may be caused by the load that has returned.
+constexpr size_t kEarlyRelapseFactor = 4;
+/// After this many ticks without an outlier, a slow server recovers if too many others are slow.
+constexpr size_t kEarlyRecoveryTickCount = 24;
 constexpr size_t kTicksPerPeriod = 4;
 constexpr size_t kRecurrenceCount = 3;
 constexpr size_t kMinRecurrencePeriodSpan = 5;
@@ -42,42 +48,36 @@ constexpr size_t kCurrentTickCount = 2 * kCurrentSampleCount;
 constexpr int kPauseDivisor = 100;
 /// Where every server has some long pauses, their peaks are alike, and only their frequency
 /// differs. It is an outlier from this multiple of the median, plus the margin.
-constexpr int kPausePercentFactor = 3;
+constexpr int kPausePercentFactor = 2;
 constexpr int kPausePercentMargin = 5;
 /// With fewer servers, it is unknown which end of a link is slow.
 constexpr size_t kMinComparedCount = 3;
 
-/// Returns how many of `server_count` servers may have `condition` at once. A third can stall
-/// together, as a rack. Leaving a slow server gains far less, and loads the others as much.
-size_t get_max_server_count(ServerCondition condition, size_t server_count) {
-  const size_t third_count = std::max<size_t>(1, server_count / 3);
-  if (condition == ServerCondition::kStalled) return third_count;
-  return std::min(third_count, std::max<size_t>(2, server_count / 10));
-}
-
-/// Returns the second longest of each statistic, which one slow peer does not change.
-DelaySummary estimate_own_round_trips(std::span<const PeerTiming> peers) {
-  DelaySummary longest;
-  DelaySummary result;
-  const auto add_delay = [](Duration delay, Duration& longest_delay, Duration& second_delay) {
-    second_delay = std::max(second_delay, std::min(longest_delay, delay));
-    longest_delay = std::max(longest_delay, delay);
-  };
-  for (const PeerTiming& peer : peers) {
-    add_delay(peer.link.reference.typical, longest.reference.typical, result.reference.typical);
-    add_delay(peer.link.reference.peak, longest.reference.peak, result.reference.peak);
-    add_delay(peer.link.typical, longest.typical, result.typical);
-    add_delay(peer.link.recurring, longest.recurring, result.recurring);
-    add_delay(peer.link.current, longest.current, result.current);
-  }
-  return result;
-}
+/// Returns how many of `server_count` servers can be left at once: a third, as a rack.
+size_t get_max_outlier_count(size_t server_count) { return std::max<size_t>(1, server_count / 3); }
 
 /// Returns the delay that `count` of `delays` reach, and reorders them.
 Duration select_reached_delay(std::span<Duration> delays, size_t count) {
   const auto position = delays.begin() + static_cast<ptrdiff_t>(count - 1);
   std::ranges::nth_element(delays, position, std::greater());
   return *position;
+}
+
+/// A typical delay must be that of most links, so that slow peers do not change it. The others need
+/// two links, since packet loss shows only on those with traffic.
+DelaySummary estimate_own_round_trips(std::span<const PeerTiming> peers) {
+  if (peers.size() < 2) return {};
+  const size_t majority = peers.size() / 2 + 1;
+  const auto select_delay = [&](size_t link_count, auto get_delay) {
+    absl::InlinedVector<Duration, 16> delays;
+    for (const PeerTiming& peer : peers) delays.push_back(std::invoke(get_delay, peer.link));
+    return select_reached_delay(delays, link_count);
+  };
+  return {{select_delay(majority, [](const auto& link) { return link.reference.typical; }),
+           select_delay(2, [](const auto& link) { return link.reference.peak; })},
+          select_delay(majority, &DelaySummary::typical),
+          select_delay(2, &DelaySummary::recurring),
+          select_delay(2, &DelaySummary::current)};
 }
 
 /// Computes DelaySummary::recurring. The peak of the latest tick is first.
@@ -96,21 +96,23 @@ Duration select_recurring_peak(std::array<Duration, DelayHistory::kTickCount> ti
                                        kContinuousTickCount * 3 / 4));
 }
 
-/// Returns by how much a delay may exceed `reference` without being an outlier.
-auto compute_tolerated_excess(Duration reference, OutlierLimit limit, Duration failure_timeout) {
-  return (limit.factor - 1) * reference + failure_timeout * limit.margin_permille / 1000;
+/// `scale` multiplies the tolerated excess over `reference`.
+bool exceeds_limit(Duration delay, Duration reference, OutlierLimit limit, Duration failure_timeout,
+                   double scale = 1) {
+  return reference != Duration() &&
+         delay - reference > scale * ((limit.factor - 1) * reference +
+                                      failure_timeout * limit.margin_permille / 1000);
 }
 
-/// Returns the longest delay that remains if as many servers as possible have `condition`, or zero
+/// Returns the longest delay that remains if as many servers as possible are outliers, or zero
 /// if too few servers have a value. A delay that more servers share is therefore no outlier.
 Duration compute_reference(const ReferenceDelays& own, std::span<const PeerTiming> peers,
-                           ServerResource resource, Duration ReferenceDelays::* field,
-                           ServerCondition condition) {
+                           ServerResource resource, Duration ReferenceDelays::* field) {
   std::vector<Duration> delays{own.*field};
   for (const PeerTiming& peer : peers) delays.push_back(peer.references[resource].*field);
   std::erase(delays, Duration());
   if (delays.size() < kMinComparedCount) return {};
-  return select_reached_delay(delays, get_max_server_count(condition, delays.size()) + 1);
+  return select_reached_delay(delays, get_max_outlier_count(delays.size()) + 1);
 }
 
 }  // namespace
@@ -130,18 +132,19 @@ TickDelay TickDelayRecorder::finish_tick() {
 
 TickDelay subtract_load(TickDelay delay, LoopLoad load) {
   if (load.is_saturated) return {};
-  return {std::max(delay.mean - load.busy_period, Duration()),
+  const auto mean_wait = duration_cast<Duration>(load.busy_period * load.utilization);
+  return {std::max(delay.mean - mean_wait, Duration()),
           std::max(delay.peak - load.busy_period, Duration())};
 }
 
 DelaySummary DelayHistory::add_tick(TickDelay delay, TickDelay unexplained_delay) {
   std::shift_right(ticks_.begin(), ticks_.end(), 1);
   ticks_[0] = {delay, unexplained_delay};
-  absl::InlinedVector<Duration, kTypicalTickCount> means;
-  absl::InlinedVector<Duration, kTypicalTickCount> unexplained_means;
+  absl::InlinedVector<Duration, kTickCount> means;
+  absl::InlinedVector<Duration, kTickCount> unexplained_means;
   DelaySummary summary;
   Duration current = Duration::max();
-  for (size_t age = 0; age < kTypicalTickCount; ++age) {
+  for (size_t age = 0; age < window_.tick_count && means.size() < window_.sample_count; ++age) {
     if (ticks_[age].delay.mean == Duration()) continue;
     means.push_back(ticks_[age].delay.mean);
     unexplained_means.push_back(ticks_[age].unexplained_delay.mean);
@@ -150,9 +153,10 @@ DelaySummary DelayHistory::add_tick(TickDelay delay, TickDelay unexplained_delay
     if (means.size() == kCurrentSampleCount && age < kCurrentTickCount) summary.current = current;
   }
   if (means.empty()) return {};
-  summary.reference.typical = select_reached_delay(means, means.size() - means.size() / 4);
-  unexplained_means.resize(std::max(means.size(), kTypicalTickCount / sample_interval_));
-  summary.typical = select_reached_delay(unexplained_means, unexplained_means.size() * 3 / 4);
+  summary.reference.typical = select_reached_delay(
+      means, (means.size() * window_.reached_count - 1) / window_.sample_count + 1);
+  unexplained_means.resize(window_.sample_count);
+  summary.typical = select_reached_delay(unexplained_means, window_.reached_count);
 
   std::array<Duration, kTickCount> peaks{};
   for (size_t age = 0; age < kTickCount; ++age) {
@@ -169,6 +173,7 @@ DelaySummary LinkHistory::add_tick(TickDelay measured_delay, TickDelay reported_
   std::shift_right(loads_.begin(), loads_.end(), 1);
   loads_[0] = load;
   const LoopLoad peak_load{std::ranges::max(loads_, {}, &LoopLoad::busy_period).busy_period,
+                           std::ranges::max(loads_, {}, &LoopLoad::utilization).utilization,
                            std::ranges::any_of(loads_, &LoopLoad::is_saturated)};
   const DelaySummary measured =
       measured_history_.add_tick(measured_delay, subtract_load(measured_delay, peak_load));
@@ -183,7 +188,6 @@ DelaySummary LinkHistory::add_tick(TickDelay measured_delay, TickDelay reported_
 
 void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
                                      const WorkerSample& workers) {
-  using enum ServerCondition;
   // A healthy disk has single long syncs, so the mean of a tick stands for its peak.
   const Duration write_time = wal_writes_.finish_tick().mean;
   const TickDelay write_delay{write_time, write_time};
@@ -195,36 +199,31 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
                 wal_history_.add_tick(write_delay, subtract_load(write_delay, wal_load)),
                 worker_history_.add_tick({workers.delay, workers.delay},
                                          {workers.unexplained_delay, workers.unexplained_delay})};
-  // After a whole window without an outlier, the fault has ended, and noise must not prolong it.
   const double tolerance =
-      is_slow_ && normal_tick_count_ < kTypicalTickCount ? kRecoveryTolerance : 1;
+      is_slow_ && normal_tick_count_ < kRecoveryToleranceTickCount ? kRecoveryTolerance : 1;
   paused_ticks_ <<= 1;
   paused_ticks_[0] = workers.unexplained_delay >= failure_timeout_ / kPauseDivisor;
-  bool has_outlier = paused_ticks_[0] && has_frequent_pauses(peers);
+  bool has_outlier = paused_ticks_[0] && has_frequent_pauses(peers, tolerance);
   bool has_stall = false;
+  const auto is_outlier = [this](Duration delay, Duration reference, OutlierLimit limit,
+                                 double scale = 1) {
+    return exceeds_limit(delay, reference, limit, failure_timeout_, scale);
+  };
   for (const ServerResource resource : {kNetworkResource, kWalResource, kWorkerResource}) {
     const DelaySummary& own = summaries_[resource];
-    const auto is_outlier = [&](Duration delay, Duration ReferenceDelays::* field,
-                                ServerCondition condition, OutlierLimit limit, double scale = 1) {
-      const Duration reference =
-          compute_reference(own.reference, peers, resource, field, condition);
-      return reference != Duration() &&
-             delay - reference >
-                 scale * compute_tolerated_excess(reference, limit, failure_timeout_);
-    };
-    has_outlier |= is_outlier(own.recurring, &ReferenceDelays::peak, kSlow, kRecurringLimit) ||
-                   is_outlier(own.typical, &ReferenceDelays::typical, kSlow,
-                              kTypicalLimits[resource], tolerance);
-    has_outlier |= resource != kWalResource &&
-                   is_outlier(own.current, &ReferenceDelays::peak, kSlow, kCurrentLimit);
-    has_stall |=
-        is_outlier(own.current, &ReferenceDelays::peak, kStalled, kStallPeakLimit, tolerance) &&
-        is_outlier(own.current, &ReferenceDelays::typical, kStalled, kStallTypicalLimit);
+    const ReferenceDelays reference{
+        compute_reference(own.reference, peers, resource, &ReferenceDelays::typical),
+        compute_reference(own.reference, peers, resource, &ReferenceDelays::peak)};
+    if (resource == kNetworkResource) reference_round_trips_ = reference;
+    has_outlier |= is_outlier(own.recurring, reference.peak, kRecurringLimit) ||
+                   is_outlier(own.typical, reference.typical, kTypicalLimits[resource], tolerance);
+    has_outlier |=
+        resource == kWorkerResource && is_outlier(own.current, reference.peak, kCurrentLimit);
+    has_stall |= is_outlier(own.current, reference.peak, kStallPeakLimit, tolerance) &&
+                 is_outlier(own.current, reference.typical, kStallTypicalLimit);
   }
-  reference_round_trip_peak_ = compute_reference(summaries_[kNetworkResource].reference, peers,
-                                                 kNetworkResource, &ReferenceDelays::peak, kSlow);
-  is_stalled_ = has_stall && count_preceding_peers(peers, kStalled, is_stalled_) <
-                                 get_max_server_count(kStalled, peers.size() + 1);
+  is_stalled_ = has_stall && count_preceding_peers(peers, ServerCondition::kStalled, is_stalled_) <
+                                 get_max_outlier_count(peers.size() + 1);
   update_slowness(peers, has_outlier);
 }
 
@@ -233,20 +232,24 @@ uint8_t SlowServerDetector::get_pause_percent() const {
       std::min<size_t>(100 * paused_ticks_.count() / paused_ticks_.size(), kMaxPausePercent));
 }
 
-bool SlowServerDetector::has_frequent_pauses(std::span<const PeerTiming> peers) const {
+bool SlowServerDetector::has_frequent_pauses(std::span<const PeerTiming> peers,
+                                             double tolerance) const {
   std::vector<int> percents{get_pause_percent()};
   for (const PeerTiming& peer : peers) percents.push_back(peer.pause_percent);
   if (percents.size() < kMinComparedCount) return false;
   const auto median = percents.begin() + std::ssize(percents) / 2;
   std::ranges::nth_element(percents, median);
-  return get_pause_percent() >= kPausePercentFactor * *median + kPausePercentMargin;
+  return get_pause_percent() - *median >=
+         tolerance * ((kPausePercentFactor - 1) * *median + kPausePercentMargin);
 }
 
 bool SlowServerDetector::is_long_round_trip(Duration round_trip) const {
-  const Duration reference = reference_round_trip_peak_;
-  return reference != Duration() &&
-         round_trip - reference >
-             compute_tolerated_excess(reference, kRecurringLimit, failure_timeout_);
+  return exceeds_limit(round_trip, reference_round_trips_.peak, kRecurringLimit, failure_timeout_);
+}
+
+bool SlowServerDetector::is_slow_round_trip(Duration round_trip) const {
+  return exceeds_limit(round_trip, reference_round_trips_.typical, kTypicalLimits[kNetworkResource],
+                       failure_timeout_);
 }
 
 size_t SlowServerDetector::count_preceding_peers(std::span<const PeerTiming> peers,
@@ -267,14 +270,19 @@ void SlowServerDetector::update_slowness(std::span<const PeerTiming> peers, bool
   normal_tick_count_ = has_outlier ? 0 : normal_tick_count_ + 1;
   if (is_slow_) {
     ticks_since_recovery_ = 0;
-  } else if (++ticks_since_recovery_ == kMaxRecoveryTickCount) {
+  } else if (++ticks_since_recovery_ >=
+             std::min(kEarlyRelapseFactor * recovery_tick_count_, kMaxRecoveryTickCount)) {
     recovery_tick_count_ = 0;
   }
   if (count_preceding_peers(peers, ServerCondition::kSlow, is_slow_) >=
-      get_max_server_count(ServerCondition::kSlow, peers.size() + 1)) {
+      std::max<size_t>(1, (peers.size() + 1) / 2)) {
     is_slow_ = false;
   } else if (is_slow_) {
-    is_slow_ = normal_tick_count_ < recovery_tick_count_;
+    const size_t slow_peer_count =
+        count_preceding_peers(peers, ServerCondition::kSlow, /*has_condition=*/false);
+    const bool is_limit_exceeded = slow_peer_count >= get_max_outlier_count(peers.size() + 1);
+    is_slow_ =
+        normal_tick_count_ < (is_limit_exceeded ? kEarlyRecoveryTickCount : recovery_tick_count_);
   } else if (has_outlier) {
     is_slow_ = true;
     recovery_tick_count_ =

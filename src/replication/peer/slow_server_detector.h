@@ -1,5 +1,5 @@
-// Decides whether this server is slower than its peers. See journal/design/slow-servers.md and
-// journal/design/stable-server-conditions.md.
+// Decides whether this server is slower than its peers. See journal/design/slow-servers.md,
+// journal/design/stable-server-conditions.md and journal/design/brownouts.md.
 #pragma once
 
 #include <array>
@@ -33,7 +33,7 @@ class TickDelayRecorder {
 
 /// What other servers compare their delays with. Zero means that no tick had a sample.
 struct ReferenceDelays {
-  /// The mean that three quarters of the ticks with a sample reach, among the last 32.
+  /// Like DelaySummary::typical, but of the ticks with a sample.
   Duration typical{};
   /// Of the last 40 ticks.
   Duration peak{};
@@ -43,6 +43,8 @@ struct ReferenceDelays {
 struct LoopLoad {
   /// See EventLoop::take_longest_busy_period.
   Duration busy_period{};
+  /// The part of the tick in which the loop ran, and thus of the frames that its work has delayed.
+  double utilization = 1;
   /// The server's own work explains any delay.
   bool is_saturated = false;
 };
@@ -53,7 +55,7 @@ TickDelay subtract_load(TickDelay delay, LoopLoad load);
 /// All but `reference` omit the delays that the server's own work explains.
 struct DelaySummary {
   ReferenceDelays reference;
-  /// The mean that 24 of the last 32 ticks reach.
+  /// The mean that TypicalWindow::reached_count ticks reach.
   Duration typical{};
   /// The peak that 9 of the last 12 ticks reach, or 3 of the last 10 periods of 4 ticks, of which
   /// two are at least 5 periods apart. A few close pauses cannot raise it.
@@ -62,12 +64,18 @@ struct DelaySummary {
   Duration current{};
 };
 
+/// The latest `sample_count` ticks with a sample, among the last `tick_count`.
+struct TypicalWindow {
+  size_t reached_count = 24;
+  size_t sample_count = 32;
+  size_t tick_count = 32;
+};
+
 class DelayHistory {
  public:
   static constexpr size_t kTickCount = 40;
 
-  /// A typical delay needs a sample once in `sample_interval` ticks.
-  explicit DelayHistory(size_t sample_interval = 1) : sample_interval_(sample_interval) {}
+  explicit DelayHistory(TypicalWindow window = {}) : window_(window) {}
 
   DelaySummary add_tick(TickDelay delay, TickDelay unexplained_delay);
 
@@ -77,7 +85,7 @@ class DelayHistory {
     TickDelay unexplained_delay;
   };
 
-  size_t sample_interval_;
+  TypicalWindow window_;
   /// The latest is first.
   std::array<Tick, kTickCount> ticks_{};
 };
@@ -89,9 +97,12 @@ class LinkHistory {
   DelaySummary add_tick(TickDelay measured_delay, TickDelay reported_delay, LoopLoad load);
 
  private:
-  /// An idle link has a sample in every second tick.
-  DelayHistory measured_history_{2};
-  DelayHistory reported_history_{2};
+  /// A short window suffices, because a verdict needs most of the links. An idle link has a sample
+  /// in every second tick.
+  static constexpr TypicalWindow kWindow{.reached_count = 3, .sample_count = 5, .tick_count = 10};
+
+  DelayHistory measured_history_{kWindow};
+  DelayHistory reported_history_{kWindow};
   /// Of the last ticks, the latest first. The peer reports a round trip up to 3 ticks later.
   std::array<LoopLoad, 4> loads_{};
 };
@@ -124,7 +135,7 @@ struct WorkerSample {
 class SlowServerDetector {
  public:
   /// A slow server recovers after this many consecutive ticks without an outlier. The number
-  /// doubles with each relapse.
+  /// doubles with each early relapse.
   static constexpr size_t kMinRecoveryTickCount = 48;
   static constexpr size_t kMaxRecoveryTickCount = 64 * kMinRecoveryTickCount;
 
@@ -144,13 +155,15 @@ class SlowServerDetector {
   uint8_t get_pause_percent() const;
   /// True if the recurrence of `round_trip` would be an outlier.
   bool is_long_round_trip(Duration round_trip) const;
+  /// True if a server whose links all had this typical round trip would be slow.
+  bool is_slow_round_trip(Duration round_trip) const;
 
  private:
   /// Counts the peers with at least `condition` that take precedence over this server.
   size_t count_preceding_peers(std::span<const PeerTiming> peers, ServerCondition condition,
                                bool has_condition) const;
   /// True if this server is paused far more often than the median of itself and `peers`.
-  bool has_frequent_pauses(std::span<const PeerTiming> peers) const;
+  bool has_frequent_pauses(std::span<const PeerTiming> peers, double tolerance) const;
   void update_slowness(std::span<const PeerTiming> peers, bool has_outlier);
 
   const ServerId server_id_;
@@ -159,14 +172,15 @@ class SlowServerDetector {
   DelayHistory wal_history_;
   DelayHistory worker_history_;
   std::array<DelaySummary, kResourceCount> summaries_;
-  Duration reference_round_trip_peak_{};
+  /// What this server's round trips are compared with.
+  ReferenceDelays reference_round_trips_;
   /// The latest is first.
   std::bitset<128> paused_ticks_;
   bool is_stalled_ = false;
   bool is_slow_ = false;
   size_t normal_tick_count_ = 0;
   size_t ticks_since_recovery_ = 0;
-  /// Zero if the server has not been slow in the last kMaxRecoveryTickCount ticks.
+  /// Zero if a relapse would no longer be early.
   size_t recovery_tick_count_ = 0;
 };
 

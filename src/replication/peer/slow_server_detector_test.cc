@@ -91,6 +91,8 @@ TEST_F(SlowServerDetectorTest, recovery_time_doubles_with_each_relapse_and_is_th
   }
   run_ticks(SlowServerDetector::kMaxRecoveryTickCount, 2ms);
   EXPECT_EQ(measure_recovery(), 48);
+  run_ticks(4 * 48, 2ms);
+  EXPECT_EQ(measure_recovery(), 48);
 }
 
 TEST_F(SlowServerDetectorTest, one_slow_link_blames_neither_end) {
@@ -127,24 +129,42 @@ TEST_F(SlowServerDetectorTest, the_load_of_the_event_loop_explains_late_writes_b
 
 TEST_F(SlowServerDetectorTest, a_delay_that_more_servers_share_than_may_be_slow_is_no_outlier) {
   add_peers(59);
-  for (PeerTiming& peer : std::span(peers_).first(6)) peer.references[kWalResource] = {60ms, 60ms};
+  for (PeerTiming& peer : std::span(peers_).first(20)) peer.references[kWalResource] = {60ms, 60ms};
   EXPECT_EQ(count_ticks_until_change(90ms), kMaxTickCount);
   peers_[0].references[kWalResource] = kNormalDelays;
   EXPECT_EQ(count_ticks_until_change(90ms), 1);
 }
 
-TEST_F(SlowServerDetectorTest, at_most_6_of_60_servers_are_slow_and_20_are_stalled) {
+TEST_F(SlowServerDetectorTest, at_most_20_of_60_servers_are_stalled) {
   add_peers(59);
   for (PeerTiming& peer : std::span(peers_).first(20)) peer.condition = kStalled;
-  EXPECT_EQ(count_ticks_until_change(1s), kMaxTickCount);
+  run_ticks(DelayHistory::kTickCount, 1s);
+  EXPECT_EQ(detector_.get_condition(), kSlow);
   peers_[19].condition = kNormal;
-  EXPECT_EQ(count_ticks_until_change(1s), 1);
+  run_ticks(1, 1s);
+  EXPECT_EQ(detector_.get_condition(), kStalled);
+}
 
-  for (PeerTiming& peer : std::span(peers_).subspan(6)) peer.condition = kNormal;
-  run_ticks(DelayHistory::kTickCount, 90ms);
-  EXPECT_EQ(detector_.get_condition(), kNormal);
-  peers_[5].condition = kNormal;
-  EXPECT_EQ(count_ticks_until_change(90ms), 1);
+TEST_F(SlowServerDetectorTest, a_typical_round_trip_counts_if_most_links_have_it) {
+  add_peers(10);
+  for (PeerTiming& peer : std::span(peers_).first(5)) peer.link.typical = 6ms;
+  EXPECT_EQ(count_ticks_until_change(2ms), kMaxTickCount);
+  EXPECT_TRUE(detector_.is_slow_round_trip(peers_[4].link.typical));
+  EXPECT_FALSE(detector_.is_slow_round_trip(peers_[5].link.typical));
+  peers_[5].link.typical = 6ms;
+  EXPECT_EQ(count_ticks_until_change(2ms), 1);
+}
+
+TEST(LinkHistory, the_typical_round_trip_follows_three_of_five_ticks) {
+  LinkHistory history;
+  const auto add_tick = [&](Duration delay) {
+    // These busy periods explain 1 ms.
+    return history.add_tick({delay, delay}, {delay, delay}, {10ms, 0.1}).typical;
+  };
+  for (size_t tick = 0; tick < DelayHistory::kTickCount; ++tick) add_tick(3ms);
+  for (const Duration delay : {9ms, 3ms, 9ms, 3ms}) EXPECT_EQ(add_tick(delay), 2ms);
+  EXPECT_EQ(add_tick(9ms), 8ms);
+  EXPECT_EQ(add_tick(3ms), 2ms);
 }
 
 TEST(LinkHistory, a_busy_period_explains_the_round_trips_that_the_peer_reports_later) {
@@ -169,11 +189,18 @@ TEST_F(SlowServerDetectorTest, disks_without_writes_are_not_compared) {
   EXPECT_EQ(count_ticks_until_change(400ms), kMaxTickCount);
 }
 
-TEST_F(SlowServerDetectorTest, at_most_a_third_of_the_servers_are_slow) {
+TEST_F(SlowServerDetectorTest, beyond_a_third_of_the_servers_one_without_a_delay_recovers_early) {
   add_peers(5);
   peers_[1].condition = peers_[2].condition = kSlow;
+  EXPECT_EQ(count_ticks_until_change(90ms), kRecurringTickCount);
+  EXPECT_EQ(count_ticks_until_change(2ms) - kResidualTickCount, 24);
+}
+
+TEST_F(SlowServerDetectorTest, at_most_half_of_the_servers_are_slow) {
+  add_peers(5);
+  peers_[1].condition = peers_[2].condition = peers_[3].condition = kSlow;
   EXPECT_EQ(count_ticks_until_change(90ms), kMaxTickCount);
-  peers_[2].condition = kNormal;
+  peers_[2].condition = peers_[3].condition = kNormal;
   EXPECT_EQ(count_ticks_until_change(90ms), 1);
 
   peers_.resize(2);

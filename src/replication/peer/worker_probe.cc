@@ -42,8 +42,10 @@ WorkerSample WorkerProbe::handle_tick(Duration elapsed_time, Duration tick_lag, 
   // The work that has queued during a pause can saturate one tick.
   saturated_tick_count_ =
       is_loop_busy || utilization > kSaturatedUtilization ? saturated_tick_count_ + 1 : 0;
-  sample.loop_load = {.busy_period = environment_.get_loop().take_longest_busy_period(),
-                      .is_saturated = saturated_tick_count_ > 1};
+  sample.loop_load = {
+      .busy_period = environment_.get_loop().take_longest_busy_period(),
+      .utilization = std::min(1.0, 1.0 * loop_time / std::max(elapsed_time, Duration(1))),
+      .is_saturated = saturated_tick_count_ > 1};
   sample.delay = std::max(sample.delay, tick_lag);
   sample.unexplained_delay =
       is_busy ? Duration()

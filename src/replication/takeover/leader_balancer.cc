@@ -7,12 +7,14 @@ namespace nyala {
 namespace {
 
 constexpr double kCapacityPerShare = 1.5;
+/// The same for the groups of a slower leader, whose other voter may be slow or full too.
+constexpr double kReserveCapacityPerShare = 2.5;
 /// The transfers of one tick share their frames and syncs, and delay the same requests.
 constexpr size_t kMaxRequestsPerTick = 64;
 /// Most of an excess leaves sooner, for the voters that precede this server anyway.
 constexpr uint64_t kMinExcessTicks = 2 * kTicksPerFailureTimeout;
 
-size_t compute_capacity(ServerId server_id, std::span<HostedReplica* const> replicas) {
+double compute_share(ServerId server_id, std::span<HostedReplica* const> replicas) {
   double even_share = 0;
   double preferred_count = 0;
   for (const HostedReplica* replica : replicas) {
@@ -21,18 +23,25 @@ size_t compute_capacity(ServerId server_id, std::span<HostedReplica* const> repl
     even_share += 1.0 / static_cast<double>(configuration.count_voters());
     preferred_count += configuration.preferred_leader == server_id;
   }
-  return std::lround(kCapacityPerShare * std::max(even_share, preferred_count)) + 1;
+  return std::max(even_share, preferred_count);
 }
 
 }  // namespace
 
 void LeaderBalancer::handle_tick(std::span<HostedReplica* const> replicas, bool may_request) {
-  const size_t capacity = compute_capacity(context_.options.server_id, replicas);
+  const PeerTransport& transport = *context_.transport;
+  const double share = compute_share(context_.options.server_id, replicas);
+  const size_t capacity = std::lround(kCapacityPerShare * share) + 1;
+  const size_t reserve_capacity =
+      transport.is_saturated() ? capacity : std::lround(kReserveCapacityPerShare * share) + 1;
   const size_t leader_count = std::ranges::count_if(replicas, &HostedReplica::is_leader);
   size_t request_count = 0;
   for (HostedReplica* replica : replicas) {
     if (!may_request || request_count == kMaxRequestsPerTick) break;
-    request_count += replica->request_leadership(leader_count + request_count < capacity);
+    const bool has_slower_leader = replica->has_slow_leader();
+    if (!has_slower_leader && transport.has_recent_delay()) continue;
+    request_count += replica->request_leadership(leader_count + request_count <
+                                                 (has_slower_leader ? reserve_capacity : capacity));
   }
   excess_tick_count_ = leader_count > capacity ? excess_tick_count_ + 1 : 0;
   load_ = leader_count < capacity ? LeaderLoad::kNormal : LeaderLoad::kFull;

@@ -50,5 +50,25 @@ TEST_F(LeaderBalancerTest, a_successor_keeps_no_more_than_its_capacity) {
   EXPECT_EQ(count_elections(), election_count);
 }
 
+TEST(LeaderBalancer, a_slow_leader_keeps_no_group_whose_only_other_voter_is_at_its_capacity) {
+  constexpr uint64_t kGroupCount = 40;
+  SimulatedHosts hosts(6, {});
+  for (uint64_t index = 0; index < kGroupCount; ++index) {
+    hosts.create_group({index + 1}, {index % 2, 2, 3});
+    if (index < kGroupCount * 3 / 4) hosts.create_group({index + 101}, {2, 4, 5});
+  }
+  // A verdict needs two links.
+  for (const uint64_t index : {0, 1}) hosts.create_group({index + 201}, {4, 5, index});
+  hosts.get_simulation().run_for(5s);
+  hosts.get_host(3).machine->kill_process();
+  for (const size_t index : {0, 1})
+    hosts.get_simulation().set_send_delay(hosts.get_host(index).name, 20ms, 1);
+  hosts.get_simulation().run_for(10s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_FALSE(std::ranges::any_of(hosts.get_host(index).host->get_replica_statuses(),
+                                     &ReplicaStatus::is_leader));
+  }
+}
+
 }  // namespace
 }  // namespace nyala

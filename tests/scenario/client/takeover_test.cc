@@ -23,7 +23,7 @@ class TakeoverTest : public TrafficTest {
     cluster_options_.rack_count = 3;
     cluster_options_.simulation.max_network_delay = 500us;
     cluster_options_.simulation.max_disk_delay = 1800us;
-    start_cluster(make_count_table(tablets_per_server * server_count));
+    start_cluster(make_count_table(std::max<size_t>(1, tablets_per_server * server_count)));
     get_simulation().set_send_delay("client", kSendDelay, 1);
     for (const SimulatedNode& node : cluster_->get_tservers()) {
       get_simulation().set_send_delay(node.get_host_name(), kSendDelay, 1);
@@ -93,6 +93,15 @@ class TakeoverTest : public TrafficTest {
   void pause_after(Duration delay, SimulatedMachine& machine, Duration duration) {
     get_simulation().schedule_task(delay, [&machine] { machine.set_paused(true); });
     get_simulation().schedule_task(delay + duration, [&machine] { machine.set_paused(false); });
+  }
+
+  /// From now on, `node` runs for 2 ms after each pause of 4 to 20 ms.
+  void add_brownout(SimulatedNode& node, Duration duration) {
+    for (Duration delay{}; delay < duration;) {
+      const Duration pause = 4ms + 1us * get_simulation().get_random().draw_below(16'000);
+      pause_after(delay, node.get_machine(), pause);
+      delay += pause + 2ms;
+    }
   }
 
   std::vector<double> count_leaders() {
@@ -253,16 +262,22 @@ TEST_F(TakeoverTest, three_times_the_capacity_of_the_network_causes_no_election_
 }
 
 TEST_F(TakeoverTest, stalls_that_follow_the_leader_cause_a_bounded_number_of_takeovers) {
-  constexpr Duration kDuration = 6s;
-  start_servers(3, /*tablets_per_server=*/1);
-  size_t turn = 0;
-  for (Duration delay{}; delay < kDuration; delay += 70ms) {
-    pause_after(delay, cluster_->get_tservers()[turn++ % 3].get_machine(), 45ms);
+  constexpr Duration kDuration = 20s;
+  start_servers(3, /*tablets_per_server=*/0);
+  for (Duration delay{}; delay < kDuration; delay += 130ms) {
+    get_simulation().schedule_task(delay, [this] {
+      for (SimulatedNode& node : cluster_->get_tservers()) {
+        if (node.get_metric("nyala_tablet_leaders") != 0)
+          pause_after(0ms, node.get_machine(), 60ms);
+      }
+    });
   }
   run_requests(kDuration);
-  // Each of 9 replicas has a burst of 4, and then one a second.
-  EXPECT_GT(count_takeovers(), 9 * 4);
-  EXPECT_LE(count_takeovers(), 9 * (4 + kDuration / 1s + 1));
+  // Each of the 3 replicas has a burst of 4, and then one takeover a second.
+  EXPECT_GT(count_takeovers(), 3 * 4);
+  for (const SimulatedNode& node : cluster_->get_tservers()) {
+    EXPECT_LE(node.get_metric("nyala_raft_takeovers_total"), 4 + kDuration / 1s + 1);
+  }
   check_exactly_once();
 }
 
@@ -293,6 +308,27 @@ TEST_F(TakeoverTest, leaderships_leave_a_server_that_stalls_more_often_than_the_
     get_simulation().run_for(1s);
     ASSERT_EQ(noisy_node.get_metric("nyala_tablet_leaders"), 0) << "second=" << second;
   }
+}
+
+TEST_F(TakeoverTest, a_brownout_delays_requests_only_at_its_onset) {
+  start_servers(12);
+  const std::vector<double> leader_counts = count_leaders();
+  const Latencies healthy = run_requests(1s);
+  // Each brownout begins while the earlier servers still count as slow.
+  for (const size_t index : {0, 1, 2, 7}) {
+    SimulatedNode& node = cluster_->get_tservers()[index];
+    add_brownout(node, 3s);
+    print_latencies("onset", run_requests(2s));
+    EXPECT_EQ(node.get_metric("nyala_tablet_leaders"), 0) << "index=" << index;
+    const Latencies latencies = run_requests(1s);
+    print_latencies("brownout", latencies);
+    for (const RequestKind kind : kMeasuredKinds) {
+      EXPECT_LT(latencies.get_percentile(kind, 90), 1.5 * healthy.get_percentile(kind, 90));
+    }
+  }
+  get_simulation().run_for(10s);
+  EXPECT_EQ(count_leaders(), leader_counts);
+  check_exactly_once();
 }
 
 TEST_F(TakeoverTest, a_request_moves_no_leader_that_runs) {
