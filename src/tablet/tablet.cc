@@ -115,9 +115,9 @@ Tablet::Tablet(Environment& environment, TabletOwner& owner, TabletId tablet_id,
       initial_descriptor_(summary_.log_time ? nullptr : descriptor_) {}
 
 template <class Work, class Callback>
-void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
+Task Tablet::make_work_task(Work work, Callback on_done) {
   ++running_work_count_;
-  Task task = [this, work = std::move(work), on_done = std::move(on_done)] mutable {
+  return [this, work = std::move(work), on_done = std::move(on_done)] mutable {
     environment_.get_loop().post_task(
         [this, result = work(), on_done = std::move(on_done)] mutable {
           on_done(std::move(result));
@@ -125,6 +125,11 @@ void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
           if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
         });
   };
+}
+
+template <class Work, class Callback>
+void Tablet::submit_work(TaskPriority priority, Work work, Callback on_done) {
+  Task task = make_work_task(std::move(work), std::move(on_done));
   if (priority != TaskPriority::kLongScan)
     return environment_.get_executor().submit_task(priority, std::move(task));
   auto bulk_task = std::make_shared<BulkTask>(std::move(task));
@@ -142,7 +147,8 @@ void Tablet::expedite_applies(LogIndex index) {
 
 void Tablet::run_directory_work(std::move_only_function<Result<void>()> work,
                                 CompletionCallback on_done) {
-  submit_work(TaskPriority::kLongScan, std::move(work), std::move(on_done));
+  // No read or write waits for it, so expedite_applies must not find it in bulk_task_.
+  owner_.submit_bulk_apply(make_work_task(std::move(work), std::move(on_done)));
 }
 
 void Tablet::start_replica(Replica& replica) {

@@ -220,8 +220,11 @@ class Tablet final : public StateMachine {
   void notify_observers(const StateSummary* summary);
   void finish_maintenance(Result<void> result, CompletionCallback on_done);
 
-  /// Runs `work` on the executor and passes its result to `on_done` on the event loop.
-  /// stop_replica waits for both. TaskPriority::kLongScan stands for
+  /// Returns a task that runs `work` and passes its result to `on_done` on the event loop. It must
+  /// run once, and stop_replica waits for it.
+  template <class Work, class Callback>
+  Task make_work_task(Work work, Callback on_done);
+  /// Submits the result of make_work_task. TaskPriority::kLongScan stands for
   /// TabletOwner::submit_bulk_apply.
   template <class Work, class Callback>
   void submit_work(TaskPriority priority, Work work, Callback on_done);
@@ -252,7 +255,7 @@ class Tablet final : public StateMachine {
 
   /// A read or a small command waits for the entries through this one.
   LogIndex expedited_index_;
-  /// The last task of TabletOwner::submit_bulk_apply, until it is expedited.
+  /// The last apply that was passed to TabletOwner::submit_bulk_apply, until it is expedited.
   std::weak_ptr<BulkTask> bulk_task_;
 
   /// Bounded by ReplicaHostOptions::max_unapplied_bytes, as is proposals_.
