@@ -35,6 +35,23 @@ One round of copying is not enough. A member can receive the file, and then be r
 
 A file that no entry names must be removed some time. Terms would not bound that on a stable leader, so the name has an expiry, which the entry's timestamp must not exceed.
 
+## Measurements
+
+`nyala bench --profile=dense --indexes --phase=load` with two loaders: 6 million rows in 12 tablets on three local servers, on a shared machine with a load average near 100.
+The columns alternated, and each cell has both runs. The first column has the earlier loader against the same servers. Times and written bytes come from `/proc`, until 3 s after the load.
+
+| Per row | As rows | As files |
+|---|---|---|
+| CPU time of the three servers, in µs | 11.1; 11.3 | 3.0; 3.1 |
+| CPU time of the loaders with their generator, in µs | 1.4; 1.4 | 2.1; 2.2 |
+| Bytes written per replica | 212; 206 | 74; 74 |
+| Bytes stored per replica | 68; 68 | 73; 73 |
+| Bytes from the leader to both followers | 272; 272 (twice its WAL) | 142; 143 |
+| Peak memory of a loader, in MiB | 168; 171 | 458; 474 |
+
+With 24 million rows, 300 tablets and six loaders, the servers took 4.2 µs and the loaders 2.5 µs per row, and a replica wrote 83 bytes and stored 76.
+The leaders moved about 600 times in that run, so the loaders sent 55% of the rows again, and 4% were written as rows. In no run did the index files need a merge yet.
+
 ## Next: atomic loads and large updates
 
 `COPY`, `INSERT ... SELECT`, rewrites, `import --atomic` and ingest's first copy still stage rows, and a commit of 10 million rows blocks the latest scans of its table for 2 to 3 s. None of this section is built.
