@@ -11,6 +11,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Blind updates without marks](design/announced-keys.md)
 - [Atomic commits](design/atomic-commits.md)
 - [Loads as attached files](design/attached-files.md)
+- [Heavy queries beside dashboards: memory and links](design/background-transfers.md)
 - [Backpressure for backlogs and followers](design/backpressure.md)
 - [Balancing by bytes, free space and write rate](design/balancing-by-size.md)
 - [No round trip per row](design/batched-lookups.md)
@@ -206,7 +207,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
 - [Heavy queries and the portal load stop dashboards at full size (open)](bugs/open/full-size-overload.md)
-- [Steps in the heavy queue can wait long (open)](bugs/open/heavy-steps-delay-other-work.md)
+- [Heavy work still misses its targets (open)](bugs/open/heavy-work-misses-its-targets.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
 - [Limits of disk checks that remain](bugs/open/limits-of-disk-checks.md)

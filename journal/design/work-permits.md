@@ -50,6 +50,8 @@ streams to the peers and the WAL are in order of arrival too. The next steps are
 
 ## What remains
 
+[A later design](background-transfers.md) changes the accounts, the weights in the heavy queue and the bulk applies.
+
 | Work | State | Design |
 |---|---|---|
 | `QueryAdmission` | Stays, and reads the permits' due times | It delays a query before its snapshot exists, and so before any permit |

@@ -376,13 +376,17 @@ PeerRole RpcResponder::get_caller_role() const {
   return session ? session->get_role() : PeerRole::kReadOnly;
 }
 
-void RpcResponder::send_response(std::string_view response) const { send_bytes(response, nullptr); }
-
-void RpcResponder::send_shared_response(const SharedBytes& response) const {
-  send_bytes(response.get_view(), &response);
+void RpcResponder::send_response(std::string_view response) const {
+  send_bytes(response, nullptr, TrafficClass::kNormal);
 }
 
-void RpcResponder::send_bytes(std::string_view response, const SharedBytes* owner) const {
+void RpcResponder::send_shared_response(const SharedBytes& response,
+                                        TrafficClass traffic_class) const {
+  send_bytes(response.get_view(), &response, traffic_class);
+}
+
+void RpcResponder::send_bytes(std::string_view response, const SharedBytes* owner,
+                              TrafficClass traffic_class) const {
   const auto session = session_.lock();
   if (!session || call_id_ == 0) return;
   session->tracked_calls.erase(call_id_);
@@ -395,7 +399,7 @@ void RpcResponder::send_bytes(std::string_view response, const SharedBytes* owne
   const VersionGate& gate = environment.get_version_gate();
   const FrameHeader header{FrameKind::kResponse,      0, call_id_, 0, *session->cluster_id,
                            gate.get_cluster_version()};
-  const bool is_large = response.size() >= ResponseSender::kMinDividedBytes;
+  const bool is_large = response.size() >= ResponseSender::get_min_divided_bytes(traffic_class);
   if (!gate.is_feature_enabled(kResponsePartsFeature) ||
       (!is_large && (response.size() < kMinInjectedPartBytes ||
                      !environment.should_inject_fault("rpc.small_parts")))) {
@@ -406,7 +410,7 @@ void RpcResponder::send_bytes(std::string_view response, const SharedBytes* owne
         std::make_unique<ResponseSender>(environment.get_loop(), *session->connection);
   }
   session->large_responses->add_response(
-      header, owner != nullptr ? *owner : SharedBytes(std::string(response)),
+      header, owner != nullptr ? *owner : SharedBytes(std::string(response)), traffic_class,
       is_large ? ResponseSender::kPartBytes : response.size() / 3);
 }
 

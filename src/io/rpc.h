@@ -77,6 +77,12 @@ class RpcClient {
   std::unique_ptr<Impl> impl_;
 };
 
+enum class TrafficClass : uint8_t {
+  kNormal,
+  /// It uses only the capacity that other traffic leaves, for up to two seconds.
+  kBackground,
+};
+
 class RpcSession;
 
 /// Completes one call. It may be moved through other threads, and may outlive its connection.
@@ -90,7 +96,8 @@ class RpcResponder {
   /// A large response travels in parts, which smaller responses overtake.
   void send_response(std::string_view response) const;
   /// The same without a copy of the whole response, which would occupy the event loop.
-  void send_shared_response(const SharedBytes& response) const;
+  void send_shared_response(const SharedBytes& response,
+                            TrafficClass traffic_class = TrafficClass::kNormal) const;
   void send_error(const Error& error) const;
   /// Returns kStaleCatalog if the server's fence has risen above the call's generation since it
   /// arrived.
@@ -109,7 +116,8 @@ class RpcResponder {
 
  private:
   /// `owner` is null, or has the bytes of `response`.
-  void send_bytes(std::string_view response, const SharedBytes* owner) const;
+  void send_bytes(std::string_view response, const SharedBytes* owner,
+                  TrafficClass traffic_class) const;
 
   std::weak_ptr<RpcSession> session_;
   uint64_t call_id_ = 0;

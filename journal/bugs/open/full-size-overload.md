@@ -7,8 +7,8 @@
 - Beside two distinct counts, a join and a sort, the p99 of 250 dashboard queries a second rose from 1.2 to 17 s, and that of writes from 1.2 to 5.7 s.
 - With 1,000 dashboard and 10,000 portal queries a second, 126 a second completed. Others waited for up to 96 s instead of being rejected.
 
-**Cause.** Not traced. The servers' cores were a third idle. The portal's indexes had no row numbers, and its lookups read the disk.
+**Cause.** On 12 servers, dashboards [waited for the memory of the heavy queries](../../design/background-transfers.md), and writes probably for full links. The portal's indexes had no row numbers, and its lookups read the disk.
 
-**Fix.** [Overload control in the client](../../design/overload-control.md) rejects the excess lookups in the simulator.
+**Fix.** [Overload control in the client](../../design/overload-control.md) rejects the excess lookups in the simulator. The first two causes are fixed. That was measured on 12 servers, and not yet on 60.
 
-**Test.** None. One machine with 8 heavy queries only doubles the p99.
+**Test.** `permit_test.cc` and `heavy_neighbor_test.cc`.

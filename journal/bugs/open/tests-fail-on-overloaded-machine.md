@@ -10,8 +10,8 @@
 **Causes.** Not traced.
 
 - The first [is fixed](../fixed/transactions/interrupted-commit-keeps-retrying.md).
-- The second may be a priority inversion. Entries from 32 KiB on are applied in the [heavy queue](heavy-steps-delay-other-work.md), which gets only the CPU time that the dry runs of other tablets leave.
-  The same queue is a suspect for [the slow writes beside heavy queries](full-size-overload.md).
+- The second may be a priority inversion. Entries from 32 KiB on were applied in the heavy queue, which gets only the CPU time that the dry runs of other tablets leave.
+  A waiting read now moves them to the write pool, as `bulk_write_test.cc` checks. Whether that was the cause is unknown.
 
 **Fix.** None was built for the second.
 

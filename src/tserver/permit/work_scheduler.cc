@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kUpdateInterval = std::chrono::milliseconds(10);
 /// Without a light read for this long, heavy work may use all threads.
 constexpr Duration kLightReadInterval = std::chrono::seconds(1);
+/// Light reads are frequent if this many have ended within that interval.
+constexpr size_t kFrequentReadCount = 8;
 
 }  // namespace
 
@@ -41,6 +43,18 @@ void WorkScheduler::submit_bulk_write(Task step) {
                              std::move(step));
   }
   environment_.get_executor().submit_task(TaskPriority::kWrite, std::move(step));
+}
+
+TrafficClass WorkScheduler::choose_traffic_class(bool is_heavy) const {
+  const bool yields =
+      is_heavy && light_times_.size() == kFrequentReadCount &&
+      light_times_.front() > environment_.get_loop().get_monotonic_time() - kLightReadInterval;
+  return yields ? TrafficClass::kBackground : TrafficClass::kNormal;
+}
+
+void WorkScheduler::record_light_read() {
+  if (light_times_.size() == kFrequentReadCount) light_times_.pop_front();
+  last_light_time_ = light_times_.emplace_back(environment_.get_loop().get_monotonic_time());
 }
 
 bool WorkScheduler::has_recent_light_read() const {

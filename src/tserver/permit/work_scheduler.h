@@ -2,9 +2,11 @@
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <functional>
 #include <memory>
 
+#include "io/rpc.h"
 #include "tserver/permit/cpu_budget.h"
 #include "tserver/permit/memory_pool.h"
 #include "tserver/permit/step_queue.h"
@@ -36,8 +38,12 @@ class WorkScheduler {
   /// A heavy step while light reads keep arriving, and otherwise an ordinary write.
   void submit_bulk_write(Task step);
 
-  /// Call it when a light read has ended.
-  void record_light_read() { last_light_time_ = environment_.get_loop().get_monotonic_time(); }
+  /// The responses of heavy work yield while light reads are frequent, and not for the few of an
+  /// analyst's own statements. Requires the event loop.
+  TrafficClass choose_traffic_class(bool is_heavy) const;
+
+  /// Call it on the event loop when a light read has ended.
+  void record_light_read();
   MonotonicTime get_last_light_time() const { return last_light_time_; }
 
  private:
@@ -59,6 +65,8 @@ class WorkScheduler {
   MonotonicTime sample_time_;
   Duration process_time_{};
   Duration heavy_time_{};
+  /// Of the last few light reads.
+  std::deque<MonotonicTime> light_times_;
 };
 
 }  // namespace nyala

@@ -370,6 +370,7 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
       return start_job(std::move(read), std::move(outcome.input));
     }
     log_outcome(*read, outcome);
+    read->is_heavy = read->continues_stream || outcome.cpu_time >= Permit::kMaxMediumCpuTime;
     if (!outcome.damaged_tablet) return finish_job(std::move(read), std::move(outcome.response));
     exclude_damaged_tablet(outcome.input, *outcome.damaged_tablet, outcome.response.error());
     start_job(std::move(read), std::move(outcome.input));
@@ -438,12 +439,14 @@ void ReadService::finish_read(const Read& read, Result<std::string> response) {
   metrics.running_scans.Set(static_cast<double>(running_reads_.size()));
   metrics.scan_latency.Observe(convert_to_seconds(
       resources_.environment.get_loop().get_monotonic_time() - read.arrival_time));
-  if (response) {
-    SharedBytes bytes(*std::move(response));
-    return read.group ? read.group->send_response(read.responder, std::move(bytes))
-                      : read.responder.send_shared_response(bytes);
-  }
+  if (response && read.group && !read.is_heavy)
+    return read.group->send_response(read.responder, SharedBytes(*std::move(response)));
   if (read.group) read.group->remove_read();
+  if (response) {
+    return read.responder.send_shared_response(
+        SharedBytes(*std::move(response)),
+        resources_.scheduler.choose_traffic_class(read.is_heavy));
+  }
   const ErrorCode code = response.error().code;
   if (code == ErrorCode::kResourceExhausted) metrics.rejected_scans.Increment();
   if (code == ErrorCode::kCancelled || code == ErrorCode::kTimedOut) {

@@ -80,6 +80,8 @@ class ReadService {
     bool has_plan = true;
     bool may_be_point_read = false;
     bool continues_stream = false;
+    /// See WorkScheduler::choose_traffic_class.
+    bool is_heavy = false;
     std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
     RpcResponder responder;
     /// If set, it replaces RpcResponder::send_error.

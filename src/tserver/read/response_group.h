@@ -24,7 +24,7 @@ class ResponseGroup : public std::enable_shared_from_this<ResponseGroup> {
   ResponseGroup(EventLoop& loop, RpcResponder responder)
       : loop_(loop), first_responder_(std::move(responder)) {}
 
-  /// Each read ends with one of these two. The second is for one that has sent an error.
+  /// Each read ends with one of these two. The second is for one that sends its own.
   void send_response(const RpcResponder& responder, SharedBytes response);
   void remove_read();
 
