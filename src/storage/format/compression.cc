@@ -173,4 +173,10 @@ ExpandedRange read_compressed_range(ByteReader& reader, uint64_t offset, uint64_
 
 void skip_compressed(ByteReader& reader) { read_parts(reader); }
 
+uint64_t read_decompressed_size(ByteReader& reader) {
+  uint64_t size = 0;
+  for (const Part& part : read_parts(reader)) size += part.size;
+  return size;
+}
+
 }  // namespace nyala::storage

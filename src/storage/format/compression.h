@@ -20,6 +20,8 @@ void write_seekable(ByteWriter& writer, std::string_view bytes);
 /// Returns a view of the input or of `scratch`. Marks `reader` failed on malformed input.
 std::string_view read_compressed(ByteReader& reader, std::string& scratch);
 void skip_compressed(ByteReader& reader);
+/// Returns the size that read_compressed would allocate, and skips the input.
+uint64_t read_decompressed_size(ByteReader& reader);
 
 /// The decompressed bytes from `offset` on.
 struct ExpandedRange {

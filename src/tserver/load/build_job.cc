@@ -92,10 +92,9 @@ Result<void> BuildJob::add_write(LoadRowsRequest write) {
       bytes.data() != operations.data()) {
     operations = bytes;
   }
-  if (reader.has_failed() || !reader.is_at_end() || operations.size() != write.size_bytes) {
+  if (reader.has_failed()) {
     return make_error(ErrorCode::kInvalidArgument,
-                      "malformed operations: expected_bytes={} actual_bytes={}", write.size_bytes,
-                      operations.size());
+                      "the operations do not decompress: size_bytes={}", write.size_bytes);
   }
   ASSIGN_OR_RETURN(const size_t row_count, validate_tablet_operations(*descriptor_, operations));
   if (row_count != write.row_count) {

@@ -1,6 +1,7 @@
 #include "tserver/load/load_service.h"
 
 #include <spdlog/spdlog.h>
+#include "storage/format/compression.h"
 
 #include <ranges>
 
@@ -109,6 +110,13 @@ void LoadService::handle_rows(const SharedBytes& encoded, RpcResponder responder
 
 Result<void> LoadService::check_write(const Tablet& tablet, const LoadRowsRequest& request) const {
   RETURN_IF_ERROR(environment_.get_version_gate().check_feature(kLoadFilesFeature));
+  ByteReader reader(request.write.operations.get_view());
+  if (const uint64_t size_bytes = storage::read_decompressed_size(reader);
+      size_bytes != request.size_bytes || !reader.is_at_end()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "malformed operations: expected_bytes={} actual_bytes={}", request.size_bytes,
+                      size_bytes);
+  }
   RETURN_IF_ERROR(budget_.check_pinned_bytes());
   const TabletDescriptor& descriptor = *tablet.get_descriptor();
   const uint32_t version = request.write.schema_version;

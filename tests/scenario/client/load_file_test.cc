@@ -2,7 +2,10 @@
 #include "client/context.h"
 #include "client/write/bulk_sender.h"
 #include "common/version_gate.h"
+#include "exec/expression_builder.h"
+#include "protocol/load_protocol.h"
 #include "scenario/client/client_fixture.h"
+#include "storage/format/compression.h"
 
 namespace nyala {
 namespace {
@@ -264,6 +267,60 @@ TEST_F(LoadFileTest, continues_across_a_split_and_a_schema_change) {
   EXPECT_GT(loader.context.router.get_division_count(), 0);
   EXPECT_GT(count_attached_rows(), attached_count);
   expect_counts(make_counts(0, 100'000, 1));
+}
+
+TEST_F(LoadFileTest, updates_views_and_cached_scans) {
+  client_options_.views = {.min_row_count = 0};
+  start_cluster(make_count_table(2));
+  increment_rows(0, 200);
+  const ScanPlan plan{.projections = {make_column_reference(table_->schema.columns[1])},
+                      .aggregates = {{}},
+                      .is_aggregation = true};
+  const auto expect_groups = [&](const Counts& expected) {
+    for (const bool allows_views : {true, true, true, true, true, false}) {
+      Counts groups;
+      const auto rows = check_ok(collect_rows(plan, {.allows_views = allows_views}));
+      for (const ColumnBatch& batch : rows.batches) add_rows(groups, batch);
+      EXPECT_EQ(groups, expected);
+    }
+  };
+  expect_groups({{1, 200}});
+  for (int64_t end_key = 2200; end_key < 8000; end_key += 2000) {
+    const uint64_t hit_count = client_->get_statistics().view_hit_count;
+    run_load(make_increments(end_key - 2000, end_key));
+    expect_groups({{1, end_key}});
+    EXPECT_GT(client_->get_statistics().view_hit_count, hit_count);
+  }
+  EXPECT_GT(count_attached_rows(), 5000);
+}
+
+TEST_F(LoadFileTest, rejects_a_write_that_understates_its_size_or_is_a_producers) {
+  start_cluster(make_count_table(1));
+  increment_rows(0, 1);
+  std::string operations;
+  ByteWriter writer(operations);
+  storage::write_compressed(writer, std::string(1 << 20, 'a'), storage::Compression::kZstd);
+  LoadRowsRequest request{.write = {.tablet_id = table_->tablets[0].id,
+                                    .identity = {.client_id = {1}, .sequence = 1},
+                                    .schema_version = table_->schema.version,
+                                    .operations = SharedBytes(operations)},
+                          .size_bytes = 100,
+                          .row_count = 1};
+  RpcClient rpc_client(*environment_);
+  const auto send_request = [&] {
+    return run_operation<SharedBytes>([&](auto on_result) {
+             rpc_client.send_call(find_leader(0).get_address(), kLoadRowsMethod,
+                                  encode_message(request), 1s, on_result);
+           })
+        .and_then(decode_message<LoadResponse>);
+  };
+  const LoadResponse response = check_ok(send_request());
+  ASSERT_TRUE(response.failure);
+  EXPECT_EQ(response.failure->error.code, ErrorCode::kInvalidArgument);
+
+  request.size_bytes = 1 << 20;
+  request.write.identity.is_restartable = true;
+  EXPECT_FALSE(send_request());
 }
 
 TEST_F(LoadFileTest, writes_rows_before_cluster_version_7) {
