@@ -113,7 +113,7 @@ def make_scenarios(scale: float) -> dict[str, Scenario]:
             [criteria.evaluate_lagging_follower],
         ),
         "cpu-overload": Scenario(
-            {"duration": 900, "connections": 100}
+            {"duration": 900, "connections": 100, "drop-late-queries": True}
             | {"fault": "overload", "fault-start": 60, "fault-duration": 600},
             [criteria.evaluate_cpu_overload],
         ),

@@ -26,6 +26,8 @@ The simulator showed each of these at three times the capacity.
 - **The cost may rise by small steps.** Each sample within 25 ms of a plan's cost counted as undelayed. A growing queue stays within that at every step, so the cost followed it, and row streams took 3.4 s.
   Beyond 64 ms, the cost now rises only with reads that ran beside at most one other.
 - **A generous first limit costs nothing.** With 2,048 for cheap plans, each change of a plan's cost level admitted a flood.
+  Even 64 did so in one seed of 24, so an unused class now inherits the limit of the congested one that a plan leaves.
+- **Any late read shows congestion.** Two slow scans of a lone client lowered its limit to 2 for five seconds. Congestion now starts only above that concurrency.
 - **The fetch of a snapshot is no queueing.** On a saturated link it waits behind the responses, and half of the delay was invisible: reads took 1.5 s.
 - **A class whose backlog grows is overloaded.** After a stall of all servers, the lookups caught up first while the uncached scans fell further behind, and 321 of those were rejected. The client's whole backlog must not shrink either.
 

@@ -46,12 +46,17 @@ void ConcurrencyLimit::finish_interval(size_t running_count, MonotonicTime now) 
       kMaxLimit)));
   const double delay_ratio = divide_durations(sum.delay, sum.target_delay);
   const double previous_ratio = std::exchange(previous_delay_ratio_, delay_ratio);
-  // One interval above the target is usually the end of a stall.
-  if (std::min(delay_ratio, previous_ratio) > 1) {
+  // One interval above the target is usually the end of a stall, and reads that ran alone are
+  // merely slow.
+  if (std::min(delay_ratio, previous_ratio) > 1 &&
+      (is_congested_ || mean_count > kMinLimit || limit_ == kMinLimit)) {
     // The reads that started last are not in the sample yet.
     return set_congested(std::max(ideal_limit, std::min(limit_, running_count) / 2), now);
   }
-  if (delay_ratio <= 1) limit_ = std::max(limit_, ideal_limit);
+  // Near the target, the effect of a step shows only a few intervals later.
+  const size_t step_divisor = is_congested_ && delay_ratio >= 0.5 ? 4 : 1;
+  if (delay_ratio <= 1 && ideal_limit > limit_)
+    limit_ += (ideal_limit - limit_ + step_divisor - 1) / step_divisor;
   if (is_congested_ && delay_ratio >= 0.5) last_congestion_time_ = now;
   if (now - last_congestion_time_ > kMinCongestionTime) is_congested_ = false;
   end_old_congestion(now);

@@ -295,7 +295,16 @@ const ReadAdmission::Shape& ReadAdmission::update_shape(const Permit& permit, Du
   };
   add_sample(shape.least_cost, {});
   add_sample(shape.cost, shape.scale_delay(kMaxContendedCost, permit.read_class->path));
-  shape.cost_level = choose_cost_level(shape.cost_level, shape.cost);
+  const uint8_t cost_level = choose_cost_level(shape.cost_level, shape.cost);
+  const ReadClass& old_class = *permit.read_class;
+  if (std::exchange(shape.cost_level, cost_level) == cost_level || !old_class.limit.is_congested())
+    return shape;
+  // The initial limit of an unused class would admit the excess again.
+  ReadClass& new_class = get_class({old_class.path, old_class.source_hash, permit.shape_hash});
+  if (new_class.count_reads() == 0) {
+    new_class.limit.set_congested(old_class.limit.get_limit(), scheduler_.get_time());
+    new_class.overload_end_time = old_class.overload_end_time;
+  }
   return shape;
 }
 

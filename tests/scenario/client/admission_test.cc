@@ -323,6 +323,18 @@ TEST_F(AdmissionTest, rejects_nothing_of_a_burst_or_of_a_small_pool_on_slow_serv
   EXPECT_EQ(scans.rejected_count, 0);
 }
 
+TEST_F(AdmissionTest, does_not_lower_a_limit_for_slow_scans_that_ran_alone) {
+  Load& scans = add_scans(0, make_aggregation(/*allows_cache=*/false), 2);
+  for (const Duration task_time : {0ms, 1000ms, 1000ms, 1000ms}) {
+    set_task_times(task_time);
+    start_read(scans);
+    finish_loads();
+  }
+  for (size_t count = 0; count < 16; ++count) start_read(scans);
+  finish_loads();
+  EXPECT_EQ(client_->get_statistics().delayed_scan_count, 0);
+}
+
 TEST_F(AdmissionTest, reports_an_outage_to_the_waiting_scans_within_their_timeout) {
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
   const MonotonicTime start_time = get_time();

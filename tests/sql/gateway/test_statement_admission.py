@@ -11,6 +11,7 @@ from cluster_control import wait_until
 
 BUSY_LOOP = "DO $$ BEGIN LOOP END LOOP; END $$"
 SLOT_SECONDS = 0.5
+REPEATED_REJECTION_SECONDS = 0.05
 
 
 @pytest.fixture
@@ -132,6 +133,7 @@ def test_an_overloaded_server_rejects_only_the_reads_that_overload_it(create_clu
             is_stopped.set()
         for future in futures:
             future.result()
+        time.sleep(2 * REPEATED_REJECTION_SECONDS)
         assert session.execute(slow_query).fetchone() == (0,)
 
 
