@@ -104,6 +104,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [PostgreSQL's locks on the other gateways](design/remote-locks.md)
 - [Late copies and repeated deletions from Kafka](design/repeated-deletions.md)
 - [A resource error is not corruption](design/resource-errors.md)
+- [Resource groups](design/resource-groups.md)
 - [Responses in parts](design/response-parts.md)
 - [Resuming a copy after a restart](design/resumable-copies.md)
 - [Retry records](design/retry-records.md)

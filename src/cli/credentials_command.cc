@@ -21,6 +21,7 @@ struct CredentialsArguments {
   std::string directory;
   std::string output_directory;
   std::string certificate_path;
+  std::string resource_group;
   std::string role_name;
   std::vector<std::string> host_names;
 };
@@ -71,7 +72,8 @@ Result<void> issue_more_credentials(const CredentialsArguments& arguments) {
   const PeerRole role = *std::ranges::find(kRoles, arguments.role_name,
                                            [](PeerRole known) { return format_as(known); });
   return issue_credentials(fs::path(arguments.directory) / "authority", role,
-                           arguments.output_directory, arguments.host_names);
+                           arguments.output_directory, arguments.host_names,
+                           arguments.resource_group);
 }
 
 Result<void> revoke_credentials(const CredentialsArguments& arguments) {
@@ -118,6 +120,8 @@ void add_credentials_command(CLI::App& app) {
   std::vector<std::string> role_names;
   for (const PeerRole role : kRoles) role_names.emplace_back(format_as(role));
   issue.add_option("--role", arguments->role_name)->check(CLI::IsMember(role_names))->required();
+  issue.add_option("--resource-group", arguments->resource_group,
+                   "The group whose limits apply to the holder's reads");
   add_path_option(issue, "--output", arguments->output_directory, "Created if absent")->required();
   set_command_action(issue, [=] { return issue_more_credentials(*arguments); });
 

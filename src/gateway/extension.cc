@@ -3,6 +3,7 @@
 #include "gateway/ddl/ddl_transaction.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/replay/replay_watchdog.h"
+#include "gateway/groups/group_catalog.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/monitoring/status_worker.h"
 #include "gateway/read/planner/read_planner.h"
@@ -22,6 +23,7 @@ void _PG_init() {
   // Until then, PostgreSQL accepts any setting with its prefix. Loading it during a scan of
   // pg_settings would also free that scan's rows (CVE-2026-120152).
   load_file("$libdir/plpgsql", false);
+  nyala::define_group_settings();
   nyala::define_settings();
   nyala::create_registration();
   nyala::create_gateway_transaction(nyala::get_pending_ddl());

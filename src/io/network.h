@@ -50,6 +50,8 @@ class Connection {
   virtual void set_withheld_bytes(size_t size_bytes) {}
   /// Valid once a frame has arrived.
   virtual PeerRole get_peer_role() const = 0;
+  /// The get_resource_group_id of the group that the peer's credentials name, or 0.
+  virtual uint64_t get_peer_group_id() const { return 0; }
   /// True if it was accepted with a descriptor that is reserved for servers and administrators.
   virtual bool exceeds_client_limit() const { return false; }
   /// Exempts an accepted connection from NetworkMemoryLimits, because its peer is a server, which

@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "common/limits.h"
+#include "common/resource_group.h"
 #include "common/version_gate.h"
 #include "io/lifetime.h"
 #include "io/rpc/response_parts.h"
@@ -350,6 +351,8 @@ class RpcSession {
   std::unique_ptr<Connection> connection;
   /// Lowered by a relay to the role of its caller.
   PeerRole max_role = PeerRole::kServer;
+  /// Of the relay's caller.
+  uint64_t relayed_group_id = 0;
   /// A relayed connection is not relayed again.
   bool is_relayed = false;
   /// If set, it takes every frame.
@@ -374,6 +377,13 @@ std::weak_ptr<void> RpcResponder::track_call() const {
 PeerRole RpcResponder::get_caller_role() const {
   const std::shared_ptr<RpcSession> session = session_.lock();
   return session ? session->get_role() : PeerRole::kReadOnly;
+}
+
+uint64_t RpcResponder::get_group_id(uint64_t claimed_group_id) const {
+  const auto session = session_.lock();
+  if (!session || session->get_role() >= PeerRole::kAdmin) return claimed_group_id;
+  return session->relayed_group_id != 0 ? session->relayed_group_id
+                                        : session->connection->get_peer_group_id();
 }
 
 void RpcResponder::send_response(std::string_view response) const {
@@ -504,16 +514,23 @@ class RpcServer::Impl {
       if (!session->large_responses->handle_receipt()) sessions_.erase(session_id);
     } else if (header.kind == FrameKind::kPing) {
       send_rpc_frame(*session->connection, {FrameKind::kPong}, {});
-    } else if (header.kind == FrameKind::kRelayedRole && body.size() == 1) {
+    } else if (header.kind == FrameKind::kRelayedRole &&
+               (body.size() == 1 || body.size() == 1 + sizeof(uint64_t))) {
+      // The relay's own frame is the first, and lowers the role.
+      if (body.size() > 1 && session->get_role() == PeerRole::kServer)
+        session->relayed_group_id = ByteReader(body.substr(1)).read_fixed<uint64_t>();
       session->max_role = std::min(session->max_role, static_cast<PeerRole>(body.front()));
       session->is_relayed = true;
     } else if (header.kind == FrameKind::kRelayTo && may_relay(*session, Address(body))) {
       session->is_admitted = true;
       // A server does not expect that one frame of a connection is discarded.
       if (session->get_role() == PeerRole::kServer) session->connection->exempt_from_limits();
+      const uint64_t group_id = version_gate_.is_feature_enabled(kResourceGroupFeature)
+                                    ? session->connection->get_peer_group_id()
+                                    : 0;
       session->relay = std::make_unique<RpcRelay>(
-          network_, *session->connection, session->get_role(), Address(body), *relay_gauge_,
-          [this, session_id] { sessions_.erase(session_id); });
+          network_, *session->connection, session->get_role(), group_id, Address(body),
+          *relay_gauge_, [this, session_id] { sessions_.erase(session_id); });
     } else {
       sessions_.erase(session_id);
     }

@@ -113,6 +113,9 @@ class RpcResponder {
   }
   /// The lowest role once the caller has disconnected.
   PeerRole get_caller_role() const;
+  /// Returns the resource group of the caller's credentials, or for PeerRole::kAdmin and above,
+  /// `claimed_group_id`. Call this in the handler.
+  uint64_t get_group_id(uint64_t claimed_group_id) const;
 
  private:
   /// `owner` is null, or has the bytes of `response`.

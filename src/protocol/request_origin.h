@@ -14,7 +14,7 @@ struct RequestOrigin {
   /// These two are HistoryRow::query_id and HistoryRow::key of the statement.
   uint64_t query_id = 0;
   uint64_t history_key = 0;
-  /// See ResourceGroupLimits. 0 is no group.
+  /// See get_resource_group_id. Servers ignore that of a caller below PeerRole::kAdmin.
   uint64_t group_id = 0;
 };
 

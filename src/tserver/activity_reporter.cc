@@ -11,11 +11,12 @@ constexpr Duration kRemovalInterval = std::chrono::minutes(1);
 }  // namespace
 
 ActivityReporter::ActivityReporter(Environment& environment, TableActivity& activity,
-                                   const TabletRegistry& registry, MasterClient& masters,
-                                   Address address)
+                                   const TabletRegistry& registry, const GroupLimits& groups,
+                                   MasterClient& masters, Address address)
     : loop_(environment.get_loop()),
       activity_(activity),
       registry_(registry),
+      groups_(groups),
       masters_(masters),
       address_(std::move(address)),
       publisher_(hash_bytes(address_, loop_.get_wall_time().count())),
@@ -27,7 +28,7 @@ void ActivityReporter::prepare_heartbeat(pb::HeartbeatRequest& request) {
   next_report_time_ = now + kReportInterval;
   for (const TableId table_id : activity_.list_active_tables())
     request.add_active_table_ids(table_id.value);
-  for (const HistoryRow& row : activity_.take_rows(address_))
+  for (const HistoryRow& row : activity_.take_rows(address_, groups_))
     publisher_.add_row(loop_.get_wall_time(), row);
   publisher_.publish_rows(masters_);
   if (now < next_removal_time_) return;

@@ -13,7 +13,8 @@ class ActivityReporter {
  public:
   /// The references must outlive this object.
   ActivityReporter(Environment& environment, TableActivity& activity,
-                   const TabletRegistry& registry, MasterClient& masters, Address address);
+                   const TabletRegistry& registry, const GroupLimits& groups, MasterClient& masters,
+                   Address address);
 
   void prepare_heartbeat(pb::HeartbeatRequest& request);
   void apply_heartbeat(const pb::HeartbeatResponse& response);
@@ -24,6 +25,7 @@ class ActivityReporter {
   EventLoop& loop_;
   TableActivity& activity_;
   const TabletRegistry& registry_;
+  const GroupLimits& groups_;
   MasterClient& masters_;
   const Address address_;
   HistoryPublisher publisher_;

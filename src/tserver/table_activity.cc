@@ -36,7 +36,7 @@ void TableActivity::record_request(const Request& request) {
   if (request.table_id) {
     TableSums& sums = sums_[request.table_id];
     sums.all_requests[std::to_underlying(request.kind)].add_counters(counters);
-    if (!request.origin) sums.own_rows[std::to_underlying(request.kind)].add_counters(counters);
+    if (!request.origin) sums.own_rows[{request.group_id, request.kind}].add_counters(counters);
   }
   if (!request.origin || !request.has_failed || request.cpu_time == Duration()) return;
   const WorkCounters lost_work{.server_cpu_time = request.cpu_time,
@@ -60,17 +60,22 @@ std::string TableActivity::describe_request(const Request& request) const {
   return fields;
 }
 
-std::vector<HistoryRow> TableActivity::take_rows(const Address& address) {
+std::vector<HistoryRow> TableActivity::take_rows(const Address& address,
+                                                 const GroupLimits& groups) {
   auto rows =
       std::exchange(failed_reads_, {}) | std::views::values | std::ranges::to<std::vector>();
   for (const auto& [table_id, sums] : std::exchange(sums_, {})) {
     const std::string name = get_table_name(table_id);
     update_metrics(name, sums);
-    for (const auto& [text, counters] : std::views::zip(kRowTexts, sums.own_rows)) {
-      if (counters.call_count == 0) continue;
-      std::string query = fmt::format("({} table {})", text, name);
+    for (const auto& [group_and_kind, counters] : sums.own_rows) {
+      const auto [group_id, kind] = group_and_kind;
+      std::string query = fmt::format("({} table {})", kRowTexts[std::to_underlying(kind)], name);
       const uint64_t id = compute_query_id(query);
-      rows.push_back({.key = id, .query_id = id, .query = std::move(query), .counters = counters});
+      rows.push_back({.key = id + group_id,
+                      .query_id = id,
+                      .query = std::move(query),
+                      .resource_group = groups.find_name(group_id),
+                      .counters = counters});
     }
   }
   for (HistoryRow& row : rows) row.slowest_server = address;

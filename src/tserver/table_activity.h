@@ -9,6 +9,7 @@
 
 #include "common/process/metrics.h"
 #include "server/monitoring/history_rows.h"
+#include "tserver/permit/group_limits.h"
 
 namespace nyala {
 
@@ -24,6 +25,7 @@ class TableActivity {
     /// Of its first tablet, or 0.
     TableId table_id;
     std::optional<RequestOrigin> origin;
+    uint64_t group_id = 0;
     Duration latency{};
     Duration cpu_time{};
     uint64_t size_bytes = 0;
@@ -41,7 +43,7 @@ class TableActivity {
   /// Returns the fields with which a line of the slow-request log names the table and statement.
   std::string describe_request(const Request& request) const;
   /// Updates the metrics, and returns the rows since the last call. `address` is this server's.
-  std::vector<HistoryRow> take_rows(const Address& address);
+  std::vector<HistoryRow> take_rows(const Address& address, const GroupLimits& groups);
 
   void set_table_name(TableId table_id, const std::string& name) { names_[table_id] = name; }
   /// Returns the tables with requests since the last take_rows.
@@ -53,8 +55,8 @@ class TableActivity {
   struct TableSums {
     /// Of all requests, by Kind.
     std::array<WorkCounters, 3> all_requests;
-    /// Of those that are part of no statement's row.
-    std::array<WorkCounters, 3> own_rows;
+    /// Of those that are part of no statement's row, by resource group and Kind.
+    std::map<std::pair<uint64_t, Kind>, WorkCounters> own_rows;
   };
 
   std::string get_table_name(TableId table_id) const;

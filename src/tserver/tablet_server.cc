@@ -188,7 +188,8 @@ class TabletServer final : public Server, public TabletService {
         target, rpc_server, metrics_,
         [this](const TransactionHeader& header) { resolver_->record_ping(header); });
     activity_reporter_.emplace(environment_, metrics_.tables, registry_,
-                               member_->get_master_client(), local_address_);
+                               read_service_->get_groups(), member_->get_master_client(),
+                               local_address_);
     poll_tablets();
   }
 
@@ -197,6 +198,7 @@ class TabletServer final : public Server, public TabletService {
   }
   void apply_heartbeat(const pb::HeartbeatResponse& response) override {
     activity_reporter_->apply_heartbeat(response);
+    read_service_->get_groups().update_groups(response.resource_groups());
   }
 
   void drain_tablet(TabletId tablet_id, const pb::DeleteReplica& command,

@@ -6,6 +6,7 @@ import os
 import subprocess
 from pathlib import Path
 
+import psycopg
 import pytest
 from cluster_control import BUILD_DIRECTORY, Cluster, wait_until
 from history.checker import find_violations
@@ -15,6 +16,8 @@ from history.workload import NATIVE_CLIENTS, run_workload
 
 PREVIOUS_BUILD_DIRECTORY = Path(os.environ.get("NYALA_PREVIOUS_BUILD", ""))
 DDL_FLAG = "--ddl-transactions"
+GROUP_DEFINITION = "CREATE ROLE analysts; ALTER ROLE analysts SET nyala.group_concurrency = 1"
+HISTORY_QUERY = "SELECT * FROM nyala.read_query_history()"
 pytestmark = pytest.mark.skipif(
     "NYALA_PREVIOUS_BUILD" not in os.environ, reason="run `make upgrade-test`"
 )
@@ -98,7 +101,14 @@ def test_cluster_upgrades_its_gateways_first_and_finalizes(previous_cluster, tmp
     with run_checked_workload(cluster, BUILD_DIRECTORY, tmp_path / "new.jsonl", DDL_FLAG) as new:
         with run_checked_workload(cluster, PREVIOUS_BUILD_DIRECTORY, tmp_path / "old.jsonl") as old:
             install_release(cluster, BUILD_DIRECTORY, names[::-1], [new, old])
+        session = cluster.open_connection()
+        for statement in (GROUP_DEFINITION, HISTORY_QUERY):
+            with pytest.raises(psycopg.errors.FeatureNotSupported):
+                session.execute(statement)
         cluster.run_command("upgrade", "finalize")
+        session = cluster.open_connection()
+        session.execute(GROUP_DEFINITION)
+        wait_until(lambda: session.execute(HISTORY_QUERY).fetchone())
         assert get_upgrade_status(cluster)["versions"]["cluster_version"] == previous_version + 1
         new.wait_for_ddl_transactions(DDL_METHODS)
         install_release(cluster, BUILD_DIRECTORY, names, [new])

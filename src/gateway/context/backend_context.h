@@ -29,6 +29,8 @@ struct CurrentSequenceValues;
 struct CustomPlanHistory;
 struct DumpedPartitions;
 struct EntryReplay;
+struct GroupMemory;
+struct GroupSlot;
 struct HeldRemoteLocks;
 struct HeldReplies;
 struct InstalledErrorFilter;
@@ -40,6 +42,7 @@ struct Registration;
 struct ReplayFailures;
 struct SequenceChanges;
 struct SessionCatalogView;
+struct SessionGroup;
 struct SharedClientLayout;
 struct SharedState;
 struct SnapshotHistory;
@@ -110,6 +113,8 @@ struct SessionContext {
   ModuleState<HeldReplies> held_replies;               // write/pipeline/held_replies.cc
   ModuleState<InstalledErrorFilter> error_filter;      // postgres/error_filter.cc
   ModuleState<StatementRecord> statement_record;       // monitoring/statement_recorder.cc
+  ModuleState<SessionGroup> group;                     // groups/session_group.cc
+  ModuleState<GroupSlot> group_slot;                   // groups/group_slots.cc
 };
 
 /// Each object is created on first use, after fork.
@@ -123,9 +128,10 @@ struct ClusterConnection {
 
 /// Resources and caches, which are independent of the session's statements.
 struct ProcessContext {
-  /// The postmaster creates these four.
+  /// The postmaster creates these five.
   SharedState* shared_state = nullptr;
   StatementMemory* statement_memory = nullptr;
+  GroupMemory* group_memory = nullptr;
   Registration* registration = nullptr;
   GatewayTransaction* gateway_transaction = nullptr;
   ClusterConnection cluster;

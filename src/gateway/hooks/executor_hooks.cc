@@ -6,6 +6,7 @@
 #include "gateway/ddl/replay/replay_conflict.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/ddl/statement/materialized_views.h"
+#include "gateway/groups/session_group.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/postgres/error_bridge.h"
@@ -31,7 +32,7 @@ void dispatch_executor_start(QueryDesc* query, int flags) {
   run_steps<resolve_before_start, run_in_nested_context,
             // A cached plan is valid for the invalidations so far, and the next step processes
             // more.
-            record_catalog_use,
+            record_catalog_use, follow_group_change,
             // A tablet's response confirms the catalog only if the check began before the request.
             begin_query_check, check_populated_views,
             // Can send the statement's first request.

@@ -11,6 +11,7 @@
 #include "gateway/ddl/table/range_parameters.h"
 #include "gateway/ddl/table/range_partitions.h"
 #include "gateway/ddl/table/rewrite_before_write.h"
+#include "gateway/groups/session_group.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/monitoring/statement_recorder.h"
@@ -42,6 +43,7 @@ namespace {
 
 /// The steps change different nodes, so their order does not matter.
 void dispatch_analyzed_query(ParseState* state, Query* query, JumbleState* jumble_state) {
+  refresh_session_group();
   begin_analyzed_statement(state, query);
   admit_statement(query);
   assign_range_parameter_types(state, query);

@@ -3,6 +3,7 @@
 #include "gateway/connection_limit.h"
 #include "gateway/ddl/replay/catalog_worker.h"
 #include "gateway/ddl/replay/replay_conflict.h"
+#include "gateway/groups/group_slots.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/monitoring/statement_recorder.h"
 #include "gateway/shared_state.h"
@@ -20,12 +21,14 @@ void dispatch_shared_memory_request() {
   previous_hook<shmem_request_hook>();
   request_shared_state();
   request_statement_memory();
+  request_group_memory();
 }
 
 void dispatch_shared_memory_startup() {
   previous_hook<shmem_startup_hook>();
   initialize_shared_state();
   initialize_statement_memory();
+  initialize_group_memory();
 }
 
 void dispatch_authentication(Port* port, int status) {

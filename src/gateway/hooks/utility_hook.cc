@@ -11,6 +11,7 @@
 #include "gateway/ddl/table/create_table_as.h"
 #include "gateway/ddl/table/partition_statements.h"
 #include "gateway/ddl/table/rewrite_before_write.h"
+#include "gateway/groups/group_catalog.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/hooks/steps.h"
 #include "gateway/local_features.h"
@@ -65,7 +66,7 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
       // For the queries of the later steps.
       record_writing_utility,
       // No step may act on a stale catalog.
-      confirm_utility_statement,
+      confirm_utility_statement, check_group_statement,
       // Before the steps that reject such schemas.
       omit_temporary_schemas,
       // It runs DDL, which requires that the statement has not opened its table yet.

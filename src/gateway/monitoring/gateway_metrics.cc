@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/process/blocked_signals.h"
+#include "common/resource_group.h"
 #include "gateway/context/settings.h"
 #include "gateway/data_directory.h"
 #include "gateway/shared_state.h"
@@ -66,6 +67,35 @@ Result<void> GatewayMetrics::start_endpoint() {
   const BlockedSignals blocked_signals;
   ASSIGN_OR_RETURN(endpoint_, HttpEndpoint::start_endpoint(options, registry_, serve_page));
   return {};
+}
+
+void GatewayMetrics::add_group_statements(const std::vector<HistoryRow>& rows) {
+  std::map<std::string, WorkCounters> sums;
+  for (const HistoryRow& row : rows) {
+    if (group_labels_.size() <= kMaxResourceGroupCount) group_labels_.insert(row.resource_group);
+    sums[group_labels_.contains(row.resource_group) ? row.resource_group : "(other)"].add_counters(
+        row.counters);
+  }
+  for (const auto& [label, counters] : sums) {
+    const auto add_value = [&](const char* name, const char* help, double value) {
+      prometheus::BuildCounter()
+          .Name(name)
+          .Help(help)
+          .Register(registry_)
+          .Add({{"group", label}})
+          .Increment(value);
+    };
+    using Seconds = std::chrono::duration<double>;
+    add_value("nyala_group_statements_total", "Statements that have ended",
+              static_cast<double>(counters.call_count));
+    add_value("nyala_group_errors_total", "Those that have failed",
+              static_cast<double>(counters.error_count));
+    add_value("nyala_group_cpu_seconds_total", "Their CPU time in sessions and on tablet servers",
+              Seconds(counters.gateway_cpu_time + counters.server_cpu_time).count());
+    add_value("nyala_group_wait_seconds_total",
+              "Their wait for the slots of the group and the gateway",
+              Seconds(counters.admission_wait).count());
+  }
 }
 
 std::vector<pb::Metric> GatewayMetrics::update_metrics(size_t session_count,

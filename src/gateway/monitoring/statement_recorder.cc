@@ -17,6 +17,7 @@
 
 extern "C" {
 #include <libpq/protocol.h>
+#include <mb/pg_wchar.h>
 #include <parser/parser.h>
 #include <storage/ipc.h>
 #include <storage/proc.h>
@@ -59,6 +60,8 @@ struct StatementRecord {
   const Shape* shape = nullptr;
   StatementSums::Statement statement;
   Clock::time_point start_time;
+  /// Later than that if a Parse message has preceded the statement.
+  Clock::time_point first_hook_time;
   /// The start of its wait for admission, until that has ended.
   std::optional<Clock::time_point> admission_start_time;
   /// The calls of record_held_completion whose CommandComplete is due, and the key of the last.
@@ -98,7 +101,8 @@ void observe_string_setting(StatementRecord& record) {
 }
 
 const StatementRecord::Shape& find_shape(StatementRecord& record, std::string_view source) {
-  source = source.substr(0, kMaxSourceBytes);
+  if (source.size() > kMaxSourceBytes)
+    source = source.substr(0, pg_mbcliplen(source.data(), kMaxSourceBytes + 1, kMaxSourceBytes));
   const uint64_t source_hash = hash_bytes(source, record.has_standard_strings) | 1;
   StatementRecord::Shape& shape = record.shapes[source_hash / 2 % record.shapes.size()];
   if (shape.source_hash != source_hash) {
@@ -132,20 +136,24 @@ void finish_statement(StatementRecord& record) {
                                   account.slowest_call.server);
 }
 
+void set_origin(StatementSums::Statement& statement, uint64_t group_id) {
+  const std::array<uint64_t, 3> identity = {statement.query_id, statement.role_id, group_id};
+  statement.key = hash_bytes({reinterpret_cast<const char*>(identity.data()), sizeof identity},
+                             get_shared_state().reader_id);
+  get_backend_client().get_work_account().origin = {statement.query_id, statement.key, group_id};
+}
+
 void begin_statement(StatementRecord& record, std::string_view source) {
   if (record.state == kCompleted) finish_statement(record);
   const bool follows_parse = std::exchange(record.state, kIdle) == kParsed;
   const WorkCounters counters = follows_parse ? record.statement.counters : WorkCounters();
   observe_string_setting(record);
   record.shape = &find_shape(record, source);
-  StatementSums::Statement& statement = record.statement = {
+  record.statement = {
       .query_id = record.shape->query_id, .role_id = GetOuterUserId(), .counters = counters};
-  const std::array<uint64_t, 2> identity = {statement.query_id, statement.role_id};
-  statement.key = hash_bytes({reinterpret_cast<const char*>(identity.data()), sizeof identity},
-                             get_shared_state().reader_id);
-  get_backend_client().get_work_account().origin = {statement.query_id, statement.key};
-  record.admission_start_time = Clock::now();
-  if (!follows_parse) record.start_time = *record.admission_start_time;
+  set_origin(record.statement, 0);
+  record.admission_start_time = record.first_hook_time = Clock::now();
+  if (!follows_parse) record.start_time = record.first_hook_time;
   record.state = kRunning;
 }
 
@@ -223,6 +231,14 @@ void begin_analyzed_statement(const ParseState* state, const Query* query) {
 void begin_statement_record() {
   StatementRecord& record = get_record();
   if (can_begin_statement(record)) cpp_call([&] { begin_statement(record, debug_query_string); });
+}
+
+std::optional<Duration> assign_statement_group(Oid group_role_id, uint64_t group_id) {
+  StatementRecord& record = get_record();
+  if (record.state != kRunning) return std::nullopt;
+  if (std::exchange(record.statement.group_role_id, group_role_id) != group_role_id)
+    set_origin(record.statement, group_id);
+  return Clock::now() - record.first_hook_time;
 }
 
 void record_admission() { finish_admission(get_record()); }

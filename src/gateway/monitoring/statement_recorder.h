@@ -3,6 +3,8 @@
 // Requires PostgreSQL mode.
 #pragma once
 
+#include <chrono>
+#include <optional>
 #include <string_view>
 
 #include "gateway/postgres.h"
@@ -25,6 +27,10 @@ void start_statement_recording();
 /// These two do nothing within a statement. The first finds it in a string of several.
 void begin_analyzed_statement(const ParseState* state, const Query* query);
 void begin_statement_record();
+/// Attributes the running statement to a resource group. Returns the time since its first hook
+/// after any Parse message, or nothing without such a statement.
+std::optional<std::chrono::nanoseconds> assign_statement_group(Oid group_role_id,
+                                                               uint64_t group_id);
 /// Ends the statement's wait for admission.
 void record_admission();
 /// The statement has ended, but its CommandComplete follows later ones. See held_replies.h.

@@ -17,6 +17,7 @@
 #include "gateway/data_directory.h"
 #include "gateway/ddl/replay/ddl_replay.h"
 #include "gateway/drain.h"
+#include "gateway/groups/group_slots.h"
 #include "gateway/postgres/background_worker.h"
 #include "gateway/shared_state.h"
 
@@ -86,6 +87,7 @@ void report_status(const pb::ReportGatewayRequest& request) {
   // The masters show a gateway whose reports fail as down.
   const auto response =
       call_master(get_backend_client(), kReportGatewayMethod, request, kReportTimeout);
+  apply_group_quotas(response ? &*response : nullptr);
   if (!response) return;
   for (const std::string& id : response->cancelled_ids())
     run_transaction([&] { cancel_local_statement(id); });
@@ -123,7 +125,8 @@ void start_http_endpoint(GatewayMetrics& metrics) {
     SessionLoad counts;
     run_transaction([&] {
       counts = measure_session_load();
-      history.collect_statements();
+      metrics.add_group_statements(history.collect_statements());
+      add_resource_groups(request);
       if (problem != nullptr || counts.busy_session_count == 0) return;
       add_open_scans(request);
       add_running_statements(request);
@@ -134,7 +137,7 @@ void start_http_endpoint(GatewayMetrics& metrics) {
         metrics.update_metrics(counts.session_count, counts.running_statement_count);
     request.mutable_metrics()->Add(summary.begin(), summary.end());
     refresh_master_addresses();
-    if (problem == nullptr) report_status(request);
+    problem == nullptr ? report_status(request) : apply_group_quotas(nullptr);
   }
 }
 

@@ -63,6 +63,8 @@ asio::awaitable<Result<void>> authenticate_peer(SecureSocket& secure_socket,
                          "the peer is not a server of the cluster that issued these credentials");
   }
   secure_socket.peer_role = *role;
+  secure_socket.peer_group_id =
+      read_resource_group_id(SSL_get0_peer_certificate(stream.native_handle()));
   // The client sends nothing before this byte, so the TLS layer cannot have buffered a plain frame.
   char check_result = kAcceptedByte;
   if (is_client) {

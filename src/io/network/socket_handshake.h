@@ -21,6 +21,7 @@ struct SecureSocket {
   /// Set if the frames are encrypted.
   std::optional<asio::ssl::stream<asio::ip::tcp::socket&>> tls_stream;
   PeerRole peer_role = PeerRole::kReadOnly;
+  uint64_t peer_group_id = 0;
   /// Without credentials, the peer must pass is_peer_user_trusted.
   bool checks_peer_user = false;
 };

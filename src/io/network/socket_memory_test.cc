@@ -178,7 +178,7 @@ class RelayMemoryTest : public SocketMemoryTest {
     Session& session = sessions_.emplace_back(std::move(caller));
     const auto close_session = [&session] { session = {}; };
     session.relay = std::make_unique<RpcRelay>(
-        get_network(), *session.caller, PeerRole::kReadOnly, target_address_,
+        get_network(), *session.caller, PeerRole::kReadOnly, /*caller_group_id=*/0, target_address_,
         get_gauge(environment_->get_metrics(), "relays", "Relays"), close_session);
     return {.on_frame = std::bind_front(&RpcRelay::forward_frame, session.relay.get()),
             .on_close = [close_session](const Error&) { close_session(); }};

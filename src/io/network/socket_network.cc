@@ -36,6 +36,7 @@ class SocketConnection final : public Connection {
     stream_->couple_input(static_cast<SocketConnection&>(destination).stream_);
   }
   PeerRole get_peer_role() const override { return stream_->get_peer_role(); }
+  uint64_t get_peer_group_id() const override { return stream_->get_peer_group_id(); }
   bool is_rejected() const override { return stream_->is_rejected(); }
 
  private:

@@ -37,6 +37,7 @@ class SocketStream : public std::enable_shared_from_this<SocketStream> {
   size_t get_queued_bytes() const { return queued_bytes_; }
   void set_withheld_bytes(size_t size_bytes);
   PeerRole get_peer_role() const { return secure_socket_.peer_role; }
+  uint64_t get_peer_group_id() const { return secure_socket_.peer_group_id; }
   /// See SecureSocket. Call it before start_stream.
   void enable_peer_user_check() { secure_socket_.checks_peer_user = true; }
   /// Call it before start_stream.

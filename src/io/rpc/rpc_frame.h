@@ -17,7 +17,8 @@ enum class FrameKind : uint8_t {
   kPong,
   /// The body is an address. The server forwards all later frames there, or closes the connection.
   kRelayTo,
-  /// A relay's first frame. The body is the PeerRole of its caller, in one byte.
+  /// A relay's first frame. The body is the PeerRole of its caller, in one byte. With
+  /// kResourceGroupFeature, 8 bytes of Connection::get_peer_group_id follow unless that is 0.
   kRelayedRole,
   /// The next bytes of a response. See response_parts.h.
   kResponsePart,

@@ -5,7 +5,7 @@
 namespace nyala {
 
 RpcRelay::RpcRelay(Network& network, Connection& caller, PeerRole caller_role,
-                   const Address& target, prometheus::Gauge& active_count,
+                   uint64_t caller_group_id, const Address& target, prometheus::Gauge& active_count,
                    std::function<void()> on_close)
     : active_count_(active_count),
       on_close_(std::move(on_close)),
@@ -20,8 +20,9 @@ RpcRelay::RpcRelay(Network& network, Connection& caller, PeerRole caller_role,
                }})) {
   caller.couple_input(*target_);
   target_->couple_input(caller);
-  const char role = static_cast<char>(caller_role);
-  send_rpc_frame(*target_, {FrameKind::kRelayedRole}, {&role, 1});
+  std::string identity(1, static_cast<char>(caller_role));
+  if (caller_group_id != 0) ByteWriter(identity).write_fixed(caller_group_id);
+  send_rpc_frame(*target_, {FrameKind::kRelayedRole}, identity);
 }
 
 RpcRelay::~RpcRelay() {

@@ -12,8 +12,8 @@ class RpcRelay {
  public:
   /// `on_close` runs if the connection to `target` ends. It must destroy this object and `caller`.
   /// `active_count` includes this relay once it has carried a request.
-  RpcRelay(Network& network, Connection& caller, PeerRole caller_role, const Address& target,
-           prometheus::Gauge& active_count, std::function<void()> on_close);
+  RpcRelay(Network& network, Connection& caller, PeerRole caller_role, uint64_t caller_group_id,
+           const Address& target, prometheus::Gauge& active_count, std::function<void()> on_close);
   ~RpcRelay();
 
   /// Takes a frame from the caller.

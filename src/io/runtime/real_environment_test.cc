@@ -9,6 +9,8 @@
 
 #include "common/check.h"
 #include "common/random.h"
+#include "common/resource_group.h"
+#include "common/version_gate.h"
 #include "io/network/free_address.h"
 #include "io/network/socket_stream.h"
 #include "io/rpc.h"
@@ -29,12 +31,13 @@ class RealEnvironmentTest : public testing::Test {
   RealEnvironmentTest() { NYALA_CHECK(mkdtemp(directory_.data()) != nullptr); }
   ~RealEnvironmentTest() override { std::filesystem::remove_all(directory_); }
 
-  std::string create_credentials(const std::string& authority, PeerRole role) {
+  std::string create_credentials(const std::string& authority, PeerRole role,
+                                 const std::string& resource_group = {}) {
     const std::string authority_directory = directory_ + "/" + authority;
     if (!std::filesystem::exists(authority_directory))
       check_ok(create_certificate_authority(authority_directory));
     std::string output_directory = fmt::format("{}/{}", authority_directory, role);
-    check_ok(issue_credentials(authority_directory, role, output_directory));
+    check_ok(issue_credentials(authority_directory, role, output_directory, {}, resource_group));
     return output_directory;
   }
 
@@ -178,6 +181,35 @@ TEST_F(RealEnvironmentTest, a_relay_keeps_the_role_of_its_caller_and_serves_only
   EXPECT_EQ(call_through_relay(PeerRole::kAdmin, kAdminEcho), FrameKind::kResponse);
   is_allowed = false;
   EXPECT_EQ(call_through_relay(PeerRole::kAdmin, kEcho), std::nullopt);
+}
+
+TEST_F(RealEnvironmentTest, a_client_cannot_leave_the_resource_group_of_its_credentials) {
+  start_server(create_credentials("cluster", PeerRole::kServer));
+  server_environment_->get_version_gate().observe_cluster_version(kResourceGroupFeature.version);
+  const Address relay_address = find_free_address();
+  RpcServer relay(*server_environment_);
+  relay.serve_as_relay([](const Address&) { return true; });
+  check_ok(relay.start_listening(relay_address));
+  const Address target_address = find_free_address();
+  RpcServer target(*server_environment_);
+  std::optional<uint64_t> group_id;
+  target.register_handler(kEcho, PeerRole::kReadOnly, [&](SharedBytes, RpcResponder responder) {
+    group_id = responder.get_group_id(/*claimed_group_id=*/7);
+  });
+  check_ok(target.start_listening(target_address));
+  const std::string credentials = create_credentials("cluster", PeerRole::kReadOnly, "analysts");
+  const auto environment =
+      check_ok(create_real_environment({.credentials_directory = credentials}));
+  for (const Address& via : {Address(), relay_address}) {
+    const auto connection = open_routed_connection(environment->get_network(), target_address, via,
+                                                   {[](SharedBytes) {}, [](const Error&) {}});
+    send_rpc_frame(*connection, {FrameKind::kRelayedRole}, "\3claimed!");
+    send_rpc_frame(*connection, {FrameKind::kRequest, kEcho.value, 1}, "a");
+    for (group_id.reset();
+         !server_environment_->get_loop().run_until([&] { return group_id.has_value(); }, 100us);)
+      environment->get_loop().run_until([] { return false; }, 100us);
+    EXPECT_EQ(group_id, get_resource_group_id("analysts"));
+  }
 }
 
 TEST_F(RealEnvironmentTest, a_relay_limits_the_size_of_requests_only_for_clients) {

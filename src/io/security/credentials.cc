@@ -15,6 +15,7 @@
 #include <fstream>
 
 #include "common/check.h"
+#include "common/resource_group.h"
 
 namespace nyala {
 namespace {
@@ -46,7 +47,7 @@ std::string generate_secret() {
 
 /// Self-signs if `issuer` is null.
 Result<Identity> create_identity(const std::string& unit, const Extensions& extensions,
-                                 const Identity* issuer) {
+                                 const Identity* issuer, const std::string& organization = {}) {
   Identity identity;
   identity.key.reset(EVP_EC_gen("P-256"));
   identity.certificate.reset(X509_new());
@@ -64,7 +65,8 @@ Result<Identity> create_identity(const std::string& unit, const Extensions& exte
       ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), hash_bytes(secret) >> 1) &&
       X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr) &&
       X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr) &&
-      add_name("OU", unit) && add_name("CN", "nyala-" + secret.substr(0, 12)) &&
+      (organization.empty() || add_name("O", organization)) && add_name("OU", unit) &&
+      add_name("CN", "nyala-" + secret.substr(0, 12)) &&
       X509_set_issuer_name(certificate, X509_get_subject_name(issuer->certificate.get())) &&
       X509_set_pubkey(certificate, identity.key.get());
   X509V3_CTX context;
@@ -225,7 +227,17 @@ Result<void> create_certificate_authority(const std::string& authority_directory
 
 Result<void> issue_credentials(const std::string& authority_directory, PeerRole role,
                                const std::string& output_directory,
-                               const std::vector<std::string>& host_names) {
+                               const std::vector<std::string>& host_names,
+                               const std::string& resource_group) {
+  if (may_serve(role) && !resource_group.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "{} credentials cannot have a resource group",
+                      role);
+  }
+  if (resource_group.size() > kMaxResourceGroupNameBytes) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "the name of a resource group has at most {} bytes",
+                      kMaxResourceGroupNameBytes);
+  }
   if (!may_serve(role) && !host_names.empty()) {
     return make_error(ErrorCode::kInvalidArgument,
                       "{} credentials are only for clients, and so name no hosts", role);
@@ -245,8 +257,9 @@ Result<void> issue_credentials(const std::string& authority_directory, PeerRole 
   }
   if (!host_names.empty())
     extensions.emplace_back(NID_subject_alt_name, alternative_names.substr(1));
-  ASSIGN_OR_RETURN(const Identity identity,
-                   create_identity(std::string(format_as(role)), extensions, &authority));
+  ASSIGN_OR_RETURN(
+      const Identity identity,
+      create_identity(std::string(format_as(role)), extensions, &authority, resource_group));
   const std::string copy_path =
       fmt::format("{}/issued/{}-{}.pem", authority_directory,
                   (std::filesystem::path(output_directory) / "").parent_path().filename().string(),
@@ -256,6 +269,13 @@ Result<void> issue_credentials(const std::string& authority_directory, PeerRole 
   RETURN_IF_ERROR(write_key(output_directory + "/key.pem", identity));
   RETURN_IF_ERROR(write_certificate(output_directory + "/certificate.pem", identity));
   return write_certificate(output_directory + "/ca.pem", authority);
+}
+
+uint64_t read_resource_group_id(const X509* certificate) {
+  char name[kMaxResourceGroupNameBytes + 1] = {};
+  const int size_bytes = X509_NAME_get_text_by_NID(X509_get_subject_name(certificate),
+                                                   NID_organizationName, name, sizeof name);
+  return size_bytes > 0 ? get_resource_group_id(name) : 0;
 }
 
 Result<void> check_authority_separates_roles(const std::string& credentials_directory) {

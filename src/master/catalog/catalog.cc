@@ -587,6 +587,7 @@ void Catalog::update_gateways(const pb::UpdateGateways& update) {
     addition.set_gateway_fence(update.gateway_fence());
     extend_fence(addition);
   }
+  if (update.has_resource_groups()) *gateways_.mutable_resource_groups() = update.resource_groups();
   if (!update.has_primary()) return;
   pb::GatewayRecords::Primary& primary = *gateways_.mutable_primary();
   if (primary.primary_id() == update.primary().primary_id()) {

@@ -450,7 +450,8 @@ function drawPage(status, activity, details, showsTable) {
   drawProblems(status.problems.map((each) => [each.description, each.is_critical ? "bad" : "warning"]));
   document.getElementById("overview").hidden = showsTable;
   document.getElementById("table-page").hidden = !showsTable;
-  if (showsTable && details) location.replace(makeTableHash(details.id, details.name));
+  const hash = showsTable && details ? makeTableHash(details.id, details.name) : location.hash;
+  if (hash !== location.hash) location.replace(hash);
   if (showsTable) return drawTablePage(details);
   refreshTopStatements();
   drawSummary(status);

@@ -329,6 +329,8 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
     add_server_addresses(catalog, request.server_list_hash(), response);
   }
   add_table_names(catalog, request, response);
+  if (catalog.get_gateways().has_resource_groups())
+    *response.mutable_resource_groups() = catalog.get_gateways().resource_groups();
   exchange_fences(request, response);
   describe_masters(response);
   if (!response.relay_addresses().empty() &&
@@ -401,7 +403,9 @@ void ServerService::get_cluster_status(const pb::GetClusterStatusRequest& reques
 void ServerService::process_gateway_report(const pb::ReportGatewayRequest& request,
                                            Reply<pb::ReportGatewayResponse> reply) {
   coordinator_.get_view().apply_gateway_report(request);
-  reply(statements_.apply_report(coordinator_.get_view(), request));
+  pb::ReportGatewayResponse response = statements_.apply_report(coordinator_.get_view(), request);
+  resource_groups_.apply_report(coordinator_.get_view(), request, response);
+  reply(response);
 }
 
 void ServerService::list_statements(const pb::ListStatementsRequest& request,

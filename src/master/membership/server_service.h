@@ -3,6 +3,7 @@
 
 #include "master/console/running_statements.h"
 #include "master/coordinator.h"
+#include "master/gateway/resource_group_service.h"
 #include "master/membership/leader_gate.h"
 #include "master/membership/placement_service.h"
 #include "master/membership/version_service.h"
@@ -64,6 +65,7 @@ class ServerService {
   RpcClient rpc_client_;
   std::map<ServerId, HeldCopy> held_copies_;
   RunningStatements statements_;
+  ResourceGroupService resource_groups_{replica_};
 };
 
 }  // namespace nyala

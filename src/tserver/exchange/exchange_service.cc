@@ -30,8 +30,9 @@ void ExchangeService::handle_run_task(const SharedBytes& encoded, RpcResponder r
   Result<RunTaskRequest> decoded = decode_message<RunTaskRequest>(encoded);
   if (!decoded) return responder.send_error(decoded.error());
   const MonotonicTime start_time = resources_.outputs.get_start_time(decoded->attempt_id);
+  const ReadLimits limits = reads_.get_groups().find_limits(responder, decoded->origin);
   queue_task(std::make_shared<TaskCall>(*std::move(decoded), encoded.get_size(), start_time,
-                                        responder, responder.track_call()),
+                                        responder, responder.track_call(), limits),
              /*retry_bytes=*/0);
 }
 
@@ -44,7 +45,9 @@ void ExchangeService::queue_task(const TaskCallHandle& call, size_t retry_bytes)
                     .max_light_cpu_time = is_heavy ? Duration() : kMaxLightTaskCpuTime,
                     .retry_bytes = std::min(retry_bytes, get_max_task_bytes(scheduler_)),
                     .request_bytes = call->request_bytes,
-                    .waits_for_inputs = true});
+                    .waits_for_inputs = true,
+                    .resource_group = call->limits.group},
+      call->limits.memory_bytes);
   const bool has_sources = std::ranges::any_of(
       call->request.inputs, [](const TaskInput& input) { return !input.sources.empty(); });
   const size_t fetch_count = is_heavy ? InputLoader::get_heavy_fetch_count(scheduler_) : 1;
@@ -97,7 +100,8 @@ void ExchangeService::start_task(const TaskCallHandle& call, LoadedTask task) {
     return create_task_job(reads_.get_resources(), resources_, std::move(input),
                            std::exchange(*task, {}));
   };
-  reads_.start_task(std::move(read), std::move(create_job), call->responder, std::move(on_error));
+  reads_.start_task(std::move(read), call->limits, std::move(create_job), call->responder,
+                    std::move(on_error));
 }
 
 void ExchangeService::handle_fetch_output(const SharedBytes& encoded, RpcResponder responder) {

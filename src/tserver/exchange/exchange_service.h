@@ -23,6 +23,7 @@ class ExchangeService {
     MonotonicTime attempt_start_time;
     RpcResponder responder;
     std::weak_ptr<void> call_token;
+    ReadLimits limits;
   };
   using TaskCallHandle = std::shared_ptr<const TaskCall>;
 

@@ -112,7 +112,7 @@ Result<std::unique_ptr<ReadWorker>> TaskJob::prepare_job() {
   RETURN_IF_ERROR(validate_task_plan(plan));
   RETURN_IF_ERROR(check_query_features(environment.get_version_gate(), plan.plan));
   ASSIGN_OR_RETURN(TaskInputs inputs, open_inputs(plan.plan));
-  const size_t max_task_bytes = get_max_task_bytes(get_resources().scheduler);
+  const size_t max_task_bytes = task_.memory->get_limit_bytes();
   const TaskOptions options{
       .memory_limit_bytes = max_task_bytes - std::min(max_task_bytes, task_.memory->get_bytes()),
       .spill_file = spill_file_.get(),
@@ -232,7 +232,8 @@ Result<std::string> TaskJob::encode_response() {
                            .errors = input.errors.empty() ? errors_ : input.errors,
                            .catalog_commit_time = input.catalog_commit_time,
                            .cpu_time = get_cpu_time(),
-                           .max_task_bytes = get_max_task_bytes(get_resources().scheduler)};
+                           .max_task_bytes = std::min(get_max_task_bytes(get_resources().scheduler),
+                                                      input.limits.memory_bytes)};
   if (!executor_) return encode_message(response);
   const std::vector<uint64_t> row_counts = executor_->get_node_row_counts();
   for (const NodeIndex index : table_nodes_) response.scanned_row_count += row_counts[index];

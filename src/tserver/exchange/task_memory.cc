@@ -7,7 +7,8 @@ Result<void> TaskMemory::add_bytes(size_t size_bytes) {
   const size_t total_bytes = size_bytes_ += size_bytes;
   if (total_bytes <= limit_bytes_) return permit_->check_memory();
   return make_error(ErrorCode::kLimitExceeded,
-                    "a task of the query has {} bytes, and the server's memory limit allows {}",
+                    "a task of the query has {} bytes, and the memory limit of its server or "
+                    "resource group is {}",
                     total_bytes, limit_bytes_);
 }
 

@@ -1,6 +1,7 @@
 // The memory of the tasks and outputs of distributed queries.
 #pragma once
 
+#include <algorithm>
 #include <atomic>
 #include <memory>
 
@@ -19,11 +20,12 @@ inline size_t get_max_task_bytes(const WorkScheduler& scheduler) {
 /// The inputs and the state of one run of a task, which count toward its permit. Thread-safe.
 class TaskMemory {
  public:
-  TaskMemory(WorkScheduler& scheduler, PermitOptions options)
+  TaskMemory(WorkScheduler& scheduler, PermitOptions options, size_t group_limit_bytes = SIZE_MAX)
       : permit_(std::make_shared<Permit>(scheduler, std::move(options))),
-        limit_bytes_(get_max_task_bytes(scheduler)) {}
+        limit_bytes_(std::min(get_max_task_bytes(scheduler), group_limit_bytes)) {}
 
   const std::shared_ptr<Permit>& get_permit() const { return permit_; }
+  size_t get_limit_bytes() const { return limit_bytes_; }
   size_t get_bytes() const { return size_bytes_; }
   /// Errors: kLimitExceeded if the task is too large by itself, and that of Permit::check_memory.
   Result<void> add_bytes(size_t size_bytes);

@@ -50,7 +50,8 @@ ReadJob::ReadJob(ReadResources& resources, ReadInput input, TaskPriority initial
                                                     initial_priority == TaskPriority::kLongScan
                                                         ? Duration()
                                                         : max_light_cpu_time,
-                                                .retry_bytes = input_.retry_bytes})),
+                                                .retry_bytes = input_.retry_bytes,
+                                                .resource_group = input_.limits.group})),
       start_time_(resources.environment.get_loop().get_monotonic_time()) {
   if (!owns_permit_) permit_->restart_clock();
 }
@@ -164,6 +165,11 @@ void ReadJob::finish_worker(std::unique_ptr<ReadWorker> worker, Result<bool> las
 
 Result<void> ReadJob::check_call() const {
   RETURN_IF_ERROR(permit_->check_deadline());
+  if (input_.limits.timeout && get_elapsed_time() > *input_.limits.timeout) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the read has exceeded its resource group's timeout of {} ms",
+                      *input_.limits.timeout / std::chrono::milliseconds(1));
+  }
   if (input_.max_cpu_time &&
       (permit_->get_expected_time() > *input_.max_cpu_time ||
        get_elapsed_time() - queue_wait_ > kMaxRunTimeFactor * *input_.max_cpu_time)) {
@@ -298,6 +304,11 @@ void ReadJob::account_memory(WorkerState& state) {
 }
 
 Result<void> ReadJob::check_memory() {
+  if (const size_t state_bytes = state_bytes_; state_bytes > input_.limits.memory_bytes) {
+    return make_error(ErrorCode::kLimitExceeded,
+                      "the scan's state has {} bytes, and its resource group allows {}",
+                      state_bytes, input_.limits.memory_bytes);
+  }
   if (const size_t state_bytes = state_bytes_; state_bytes > resources_.get_max_state_bytes()) {
     return make_error(ErrorCode::kLimitExceeded,
                       "the scan's state has {} bytes, and the server's memory limit allows {}",

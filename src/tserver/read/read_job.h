@@ -17,6 +17,7 @@
 #include "storage/clustered_copies.h"
 #include "storage/tablet_store.h"
 #include "tablet/tablet_descriptor.h"
+#include "tserver/permit/group_limits.h"
 #include "tserver/permit/permit.h"
 #include "tserver/tserver_metrics.h"
 
@@ -84,6 +85,7 @@ struct ReadInput {
   Duration snapshot_wait{};
   std::vector<TabletLeader> other_leaders;
   std::optional<RequestOrigin> origin;
+  ReadLimits limits;
 };
 
 /// Returns the error of the tablet unless its store's version is the expected one.

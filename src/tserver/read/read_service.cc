@@ -230,6 +230,10 @@ void ReadService::start_read(Read read) {
     return finish_read(read, make_error(ErrorCode::kResourceExhausted,
                                         "the server is running {} reads", kMaxReadCount));
   }
+  if (!read.limits) read.limits = groups_.find_limits(read.responder, read.request.origin);
+  Result<GroupLimits::Slot> slot = groups_.acquire_slot(*read.limits);
+  if (!slot) return finish_read(read, std::unexpected(std::move(slot).error()));
+  read.group_slot = *std::move(slot);
   if (const Result<void> valid = validate_distinct_tablets(read.request.tablets); !valid) {
     return finish_read(read, std::unexpected(valid.error()));
   }
@@ -320,6 +324,7 @@ Result<ReadInput> ReadService::make_input(const Read& read, const ReadGrant& gra
                   .errors = convert_rejections(grant.rejections)};
   input.snapshot_wait = read.snapshot_wait;
   input.origin = read.request.origin;
+  input.limits = read.limits.value_or({});
   input.runs_on_event_loop = read.may_be_point_read;
   if (read.has_plan) input.schema_version = read.request.schema_version;
   const absl::flat_hash_set<TabletId> rejected_tablets = get_rejected_tablets(grant);
@@ -404,6 +409,7 @@ void ReadService::log_outcome(const Read& read, const ReadJob::Outcome& outcome)
       .kind = read.kind,
       .table_id = targets.empty() ? TableId() : targets.front().descriptor->table_id,
       .origin = read.request.origin,
+      .group_id = outcome.input.limits.group.id,
       .latency = total_time,
       .cpu_time = outcome.cpu_time,
       .size_bytes = outcome.response ? outcome.response->size() : 0,

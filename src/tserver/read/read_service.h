@@ -45,10 +45,11 @@ class ReadService {
   /// Waits for the snapshot of `request`, whose tablets may be of any tables and schema versions,
   /// and responds with the result of a job, or passes its error to `on_error`. Requires that the
   /// call has not been cancelled.
-  void start_task(ScanRequest request,
+  void start_task(ScanRequest request, const ReadLimits& limits,
                   std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job,
                   RpcResponder responder, std::function<void(const Error&)> on_error) {
     start_read({.request = std::move(request),
+                .limits = limits,
                 .has_plan = false,
                 .create_job = std::move(create_job),
                 .responder = std::move(responder),
@@ -65,6 +66,7 @@ class ReadService {
   }
   CacheWarmer& get_warmer() { return warmer_; }
   ReadResources& get_resources() { return resources_; }
+  GroupLimits& get_groups() { return groups_; }
 
   uint64_t get_started_count() const { return started_count_; }
   const std::list<RunningRead>& get_running_reads() const { return running_reads_; }
@@ -76,6 +78,9 @@ class ReadService {
     /// Its plan is not used here.
     ScanRequest request;
     TableActivity::Kind kind = TableActivity::Kind::kRead;
+    /// start_read finds them, unless they are set.
+    std::optional<ReadLimits> limits;
+    GroupLimits::Slot group_slot;
     /// False for a checksum or a task, which take tablets of any table and schema version.
     bool has_plan = true;
     bool may_be_point_read = false;
@@ -132,6 +137,7 @@ class ReadService {
   TabletRegistry& registry_;
   TimestampSource& timestamps_;
   ReadResources resources_;
+  GroupLimits groups_;
   CacheWarmer warmer_;
   std::list<RunningRead> running_reads_;
   /// Of the last read that has one.

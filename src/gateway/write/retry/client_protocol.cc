@@ -8,6 +8,8 @@
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/drain.h"
+#include "gateway/groups/group_slots.h"
+#include "gateway/groups/session_group.h"
 #include "gateway/monitoring/statement_counters.h"
 #include "gateway/monitoring/statement_recorder.h"
 #include "gateway/statement_admission.h"
@@ -107,6 +109,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
   if (type == PqMsg_ReadyForQuery) {
     replies.is_request_admitted = false;
     release_statement_slot();
+    if (!IsTransactionOrTransactionBlock()) release_group_slot();
     stop_statement_timer();
   }
   if (type == PqMsg_ErrorResponse) count_statement_error();
@@ -198,6 +201,7 @@ void admit_statement(const void* query) {
   start_statement_timer();
   // A later statement of the request may follow one that has committed.
   if (!std::exchange(get_replies().is_request_admitted, true)) reject_work_during_drain();
+  enforce_session_group();
   acquire_statement_slot(static_cast<const Node*>(query));
   record_admission();
 }
