@@ -25,6 +25,16 @@ cannot be created, a gateway logs no statements, and the servers' slow-request l
 
 The origin is an optional trailer of a request. `ScanRequest` is the first field of other messages, so the trailer follows the whole message.
 
+## Cost
+
+`perf record -e cpu-clock` on the backend of one pgbench client, twice for 5 s each, on a machine at a load average of 50. The shares are those of the recorder's and the groups' entry points,
+with their callees, for a role without a group. The additions to the client library, the scan threads, the servers and the masters were not measured.
+
+| Statement | Backend CPU time | Share | Added |
+|---|---|---|---|
+| A prepared lookup by key | 124 µs | 2.3%, 2.4% | 3 µs, of which half ends the statement and reads the CPU clock |
+| An aggregation of 230 bytes with new literals each time | 497 µs | 1.8%, 2.2% | 10 µs, of which 4 normalize the text |
+
 ## The console
 
 Each master samples the leader's status every 2 s, so the charts need no new message and outlast a failover. A response has about 240 points, each the maximum of its samples.
@@ -35,6 +45,7 @@ So a table's size counts half of an inherited rowset that is still current, and 
 ## Wrong guesses
 
 - `ReadJob::Outcome::cpu_time` omitted the last step, which for most scans is the only one.
+- One more message per server every 2 s changed the random schedule of every scenario. Two statistical tests of takeovers then failed, so scenarios send these rows only on request. `nyala-simulate` always does.
 - A `CommandComplete` does not end every statement: pipelined writes send theirs later.
 - Rows of transactions reach `nyala_written_rows_total` through the decision service, so the first counter by table missed all SQL writes.
 

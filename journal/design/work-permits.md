@@ -60,4 +60,4 @@ streams to the peers and the WAL are in order of arrival too. The next steps are
 | Flushes, merges, index builds, copies | No permit. They only reduce the budget | Their tasks take up to seconds, and must first be cut into steps |
 | Memory of bulk writes | `FlowController` | |
 | Heavy reads under overload | They wait for memory and threads until their deadline. Only 4,096 waiters cause a rejection | Reject a heavy first run when the oldest heavy waiter is older than 250 ms. The client retries that error today, so it needs a final one |
-| Resource groups | None | Make `WorkGroup` an ID from the request, divide a step's time by the group's weight, and give `MemoryPool` a limit per group |
+| Resource groups | [Built](resource-groups.md) | |
