@@ -81,14 +81,14 @@ using LongRoundTest = TabletServerTest;
 TEST_F(LongRoundTest, does_not_wait_for_the_heavy_queue) {
   // Each tablet is a step of 0.2 ms, so the round exceeds the default for light reads by half.
   constexpr uint32_t kTabletCount = 150;
+  constexpr int64_t kRowCount = int64_t{1200} * kTabletCount;
   // One heavy task in five waits 100 times as long.
   options_.simulation.max_executor_delay = 10ms;
   start_cluster(kTabletCount);
-  const Timestamp earlier_timestamp = write_keys(0, 10 * kTabletCount);
-  const ReadChangesRequest request{.scan = make_scan({}, write_keys(0, 1200 * kTabletCount)),
+  const Timestamp earlier_timestamp = write_keys(0, kRowCount);
+  const ReadChangesRequest request{.scan = make_scan({}, write_keys(0, kRowCount)),
                                    .earlier_timestamp = earlier_timestamp,
-                                   .columns = {kKeyColumn},
-                                   .max_row_count = 1};
+                                   .columns = {kCountColumn}};
   run_for(2s);
   const SimulatedNode& node = find_leader();
   for (int count = 0; count < 5; ++count) {
