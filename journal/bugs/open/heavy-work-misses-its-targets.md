@@ -8,5 +8,6 @@
 | On one machine with links of 235 MB/s, four heavy queries of under a second raise the p99 of dashboards fourfold | Threads that wake wait for a CPU with a heavy step. Each query also starts on the light threads | `SCHED_IDLE` for steps that take no shared mutex |
 | There, a load through the log raises it ninefold | By reading: a loader's window tolerates 100 ms of queueing, and `WriteQueue`, the streams to the peers and the WAL are in order of arrival | A background window for requests, with a ping as the receipt |
 | Eight heavy queries that start together raise the p99 to 0.9 s for a few seconds | Not traced. The gateway's CPUs were nearly full | |
+| By reading: after a lasting rise of a path's delay, its background responses get 64 KiB per round trip until the connection closes | `BackgroundWindow` never forgets the least round trip | Take that from the last few minutes |
 
 **Test.** None.
