@@ -31,9 +31,14 @@ ALTER ROLE --> DDL log --> each gateway's catalog --> sessions: timeout, work_me
 
 A session reads its group only after DDL. It cannot do so at the start of `ExecutorStart`, where a catalog access would process invalidations before `record_catalog_use` has run.
 
+## Found by the review
+
+- A FunctionCall message has no text, so it began no statement and ran without any limit.
+- `work_mem` was lowered only in each hook, so `set_config` within a query raised it for that query's sort. The settings now have check hooks.
+
 ## What remains
 
 - Bulk writes have no group, and neither have the builds of a gateway's views.
-- `work_mem` is lowered in each hook, so `set_config` within a query raises it until the next one. It stays lowered until `RESET` after the limit is removed.
+- A lowered `work_mem` stays so until the session sets it again, also after the limit is removed.
 - PL/pgSQL can catch `query_canceled`. The timeout then fires again only at its next SQL statement.
 - A native client's timeout and concurrency count requests, not scans: a row stream of any length passes.

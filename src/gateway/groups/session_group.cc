@@ -9,6 +9,7 @@
 #include "gateway/shared_state.h"
 
 extern "C" {
+#include <utils/guc_tables.h>
 #include <utils/timeout.h>
 #include <utils/timestamp.h>
 }
@@ -35,11 +36,43 @@ void start_timeout(std::chrono::milliseconds remaining_time) {
     enable_timeout_at(STATEMENT_TIMEOUT, deadline);
 }
 
-void limit_memory_settings(int limit_kibibytes) {
-  work_mem = std::min(work_mem, limit_kibibytes);
-  maintenance_work_mem = std::min(maintenance_work_mem, limit_kibibytes);
-  hash_mem_multiplier =
-      std::min(hash_mem_multiplier, static_cast<double>(limit_kibibytes) / work_mem);
+/// Returns 0 without a limit.
+int get_memory_limit_kibibytes() {
+  const std::optional<GroupDefinition>& group = get_session_group().group;
+  return group ? group->memory_kibibytes : 0;
+}
+
+bool clamp_memory(int* kibibytes, void** = nullptr, GucSource = PGC_S_DEFAULT) {
+  if (const int limit = get_memory_limit_kibibytes()) *kibibytes = std::min(*kibibytes, limit);
+  return true;
+}
+
+bool clamp_work_memory(int* kibibytes, void** = nullptr, GucSource = PGC_S_DEFAULT) {
+  clamp_memory(kibibytes);
+  if (const double limit = get_memory_limit_kibibytes(); limit != 0)
+    hash_mem_multiplier = std::min(hash_mem_multiplier, limit / *kibibytes);
+  return true;
+}
+
+bool clamp_hash_multiplier(double* multiplier, void** = nullptr, GucSource = PGC_S_DEFAULT) {
+  if (const double limit = get_memory_limit_kibibytes(); limit != 0)
+    *multiplier = std::min(*multiplier, std::max(limit / work_mem, 1.0));
+  return true;
+}
+
+/// The check hook covers set_config within a query, which no later hook would see in time.
+template <class Setting>
+void limit_setting(const char* name, auto clamp_value) {
+  auto& setting = *reinterpret_cast<Setting*>(find_option(name, false, false, ERROR));
+  setting.check_hook = clamp_value;
+  for (auto* value : {&setting.reset_val, setting.variable})
+    clamp_value(value, nullptr, PGC_S_DEFAULT);
+}
+
+void limit_memory_settings() {
+  limit_setting<config_int>("work_mem", clamp_work_memory);
+  limit_setting<config_int>("maintenance_work_mem", clamp_memory);
+  limit_setting<config_real>("hash_mem_multiplier", clamp_hash_multiplier);
 }
 
 }  // namespace
@@ -67,7 +100,7 @@ void enforce_session_group() {
     start_timeout(std::chrono::milliseconds(group->timeout_ms) -
                   std::chrono::floor<std::chrono::milliseconds>(*elapsed_time));
   }
-  if (group->memory_kibibytes != 0) limit_memory_settings(group->memory_kibibytes);
+  if (group->memory_kibibytes != 0) limit_memory_settings();
   acquire_group_slot(*group);
 }
 

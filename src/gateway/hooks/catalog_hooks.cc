@@ -12,13 +12,16 @@
 #include "gateway/ddl/replay/user_code.h"
 #include "gateway/ddl/statement/ddl_statement.h"
 #include "gateway/ddl/statement/dependent_rules.h"
+#include "gateway/groups/session_group.h"
 #include "gateway/hooks/hooks.h"
 #include "gateway/local_features.h"
+#include "gateway/monitoring/statement_recorder.h"
 #include "gateway/postgres/query_repairs.h"
 #include "gateway/postgres/sql_function_results.h"
 #include "gateway/postgres/unsafe_expressions.h"
 #include "gateway/sequence/sequence_values.h"
 #include "gateway/transaction/snapshot.h"
+#include "gateway/write/retry/client_protocol.h"
 #include "gateway/write/retry/session_locks.h"
 
 extern "C" {
@@ -31,9 +34,18 @@ extern "C" {
 namespace nyala {
 namespace {
 
+/// A FunctionCall message reaches no other hook.
+void admit_function_call_message() {
+  if (!begin_function_call_record()) return;
+  refresh_session_group();
+  admit_statement();
+}
+
 void dispatch_function_execution(Oid function_id) {
   // Before the next step processes invalidations.
   record_function_use(function_id);
+  // The catalog is confirmed after its wait.
+  admit_function_call_message();
   // No check may reject the function because of a stale catalog.
   confirm_function_call_message(function_id);
   check_replayed_function(function_id);

@@ -24,6 +24,7 @@ extern "C" {
 #include <storage/procarray.h>
 #include <storage/shmem.h>
 #include <tcop/tcopprot.h>
+#include <utils/backend_status.h>
 }
 
 namespace nyala {
@@ -233,6 +234,16 @@ void begin_statement_record() {
   if (can_begin_statement(record)) cpp_call([&] { begin_statement(record, debug_query_string); });
 }
 
+bool begin_function_call_record() {
+  if (debug_query_string != nullptr || MyBEEntry == nullptr ||
+      MyBEEntry->st_state != STATE_FASTPATH)
+    return false;
+  StatementRecord& record = get_record();
+  if (!record.is_enabled || record.state == kRunning) return false;
+  cpp_call([&] { begin_statement(record, "(function call)"); });
+  return true;
+}
+
 std::optional<Duration> assign_statement_group(Oid group_role_id, uint64_t group_id) {
   StatementRecord& record = get_record();
   if (record.state != kRunning) return std::nullopt;
@@ -262,6 +273,9 @@ void observe_reply(char type, std::string_view body) {
     case PqMsg_PortalSuspended:
       observe_string_setting(record);
       return record_completion(record, body);
+    case PqMsg_FunctionCallResponse:
+      observe_string_setting(record);
+      return record_completion(record, {});
     case PqMsg_ErrorResponse:
       return record_error(record, geterrcode());
     case PqMsg_ReadyForQuery:

@@ -27,6 +27,8 @@ void start_statement_recording();
 /// These two do nothing within a statement. The first finds it in a string of several.
 void begin_analyzed_statement(const ParseState* state, const Query* query);
 void begin_statement_record();
+/// Returns true if it has begun the record of a FunctionCall message, which has no text.
+bool begin_function_call_record();
 /// Attributes the running statement to a resource group. Returns the time since its first hook
 /// after any Parse message, or nothing without such a statement.
 std::optional<std::chrono::nanoseconds> assign_statement_group(Oid group_role_id,

@@ -315,7 +315,6 @@ def test_range_bounds_show_infinities_and_the_time_zone(create_cluster, open_con
 def test_a_click_on_a_chart_lists_the_statements_of_that_time(create_cluster, open_console):
     cluster = create_cluster(masters=1, tservers=1)
     session = cluster.open_connection()
-    session.execute("SELECT pg_sleep(0.2), 'secret' AS \"<b>\"")
     page = open_console(cluster)
 
     def get_error_peak():
@@ -324,6 +323,7 @@ def test_a_click_on_a_chart_lists_the_statements_of_that_time(create_cluster, op
         return re.search(r"SQL errors.*?peak: ([\d.]+)", page.get_text("#charts"))[1]
 
     wait_until(lambda: get_error_peak() != "0")
+    session.execute("SELECT pg_sleep(0.2), 'secret' AS \"<b>\"")
     point_count = page.call_method("evaluate", "pageState.charts.points.length")
     page.call_method("click", "#charts svg", {"position": {"x": 250, "y": 30}})
     page.call_method("reload")

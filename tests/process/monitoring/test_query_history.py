@@ -122,9 +122,8 @@ def test_abandoned_and_timed_out_statements_are_counted_with_their_server_time(s
     session.execute("ANALYZE pairs")
     abandoned = small_cluster.open_connection()
     abandoned.pgconn.send_query(b"SELECT pg_sleep(600) AS abandoned")
-    wait_until(
-        lambda: session.execute("SELECT count(*) > 1 FROM nyala.list_statements()").fetchone()[0]
-    )
+    sleeping = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'PgSleep'"
+    wait_until(lambda: session.execute(sleeping).fetchone())
     with socket.socket(fileno=abandoned.fileno()) as client:
         client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         client.shutdown(socket.SHUT_RDWR)

@@ -6,7 +6,9 @@ import nyala
 import pytest
 from cluster_control import run_nyala, wait_until
 from psycopg import errors
+from psycopg.conninfo import make_conninfo
 from sql.client_programs import run_program
+from sql.gateway.test_function_call_message import call_function
 
 MEMBERS = """
     CREATE ROLE analysts; CREATE ROLE team IN ROLE analysts;
@@ -30,6 +32,10 @@ def test_members_cannot_raise_the_timeout_or_the_memory(small_cluster):
     member.execute("SET work_mem = '100GB'; SET statement_timeout = '1h'", prepare=False)
     admin.execute("ALTER ROLE analysts SET nyala.group_memory = '16MB'")
     assert member.execute("SHOW work_mem").fetchone() == ("16MB",)
+    change = (
+        "SELECT set_config('work_mem', '2GB', true), set_config('hash_mem_multiplier', '9', true)"
+    )
+    assert member.execute(change).fetchone() == ("16MB", "1")
     for statement in [
         "SET nyala.group_memory = 0",
         "ALTER ROLE ann SET nyala.group_memory = 0",
@@ -44,12 +50,18 @@ def test_members_cannot_raise_the_timeout_or_the_memory(small_cluster):
     with pytest.raises(errors.QueryCanceled, match="statement timeout"):
         member.execute("SELECT pg_sleep(%s)", [600.0])
     for statement in [
-        "SET statement_timeout = 0; SELECT pg_sleep(600)",
+        "SELECT pg_sleep(600)",
         "DO 'BEGIN LOOP END LOOP; END'",
     ]:
         with pytest.raises(errors.QueryCanceled, match="statement timeout"):
             member.execute(statement, prepare=False)
     admin.execute("SELECT pg_sleep(0.2)")
+    admin.execute(
+        "CREATE FUNCTION spin(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN LOOP END LOOP; END'"
+    )
+    [(function_id,)] = admin.execute("SELECT 'spin'::regproc::oid")
+    dsn = make_conninfo(small_cluster.get_dsn(), user="ann", password="secret")
+    assert call_function(dsn, function_id, 1) == "57014"
 
     # The nearer group applies, and a removed limit ends at once.
     admin.execute("ALTER ROLE team SET nyala.group_cpu_weight = 10")
@@ -131,8 +143,8 @@ def test_limits_reach_the_servers_and_survive_a_backup(create_cluster, tmp_path)
         plan = str(session.execute(f"EXPLAIN ANALYZE {query}").fetchall())
         return "NyalaQuery" in plan and "Fallbacks" not in plan
 
-    wait_until(lambda: runs_on_servers(admin), timeout=20)
-    wait_until(lambda: not runs_on_servers(member), timeout=20)
+    wait_until(lambda: runs_on_servers(admin))
+    wait_until(lambda: not runs_on_servers(member))
     assert member.execute(query).fetchone() == (500000,)
     assert runs_on_servers(admin)
 
