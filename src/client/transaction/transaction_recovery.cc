@@ -1,6 +1,7 @@
 #include "client/transaction/transaction_recovery.h"
 
 #include <ranges>
+#include <set>
 
 #include "client/context.h"
 #include "client/transaction/step_fan_out.h"
@@ -17,6 +18,9 @@ using namespace client_internal;
 using enum TransactionState;
 
 constexpr Duration kStepTimeout = std::chrono::seconds(3);
+/// A participant list has the coordinator's routes, which a move of a tablet makes stale. Most
+/// recoveries finish within this interval, and so cost the masters no request.
+constexpr Duration kAddressFetchInterval = std::chrono::milliseconds(100);
 
 /// Selects the reply that ends a step without waiting for the other tablets.
 using DecisionTest = bool (*)(const TransactionReply&);
@@ -73,21 +77,18 @@ class TransactionRecovery::Run {
   using ReplyCallback = std::function<void(const TransactionReply&)>;
 
   RemoteTablet* add_tablet(TabletId tablet_id, std::vector<Address> addresses) {
-    if (const auto fetched = owner_.fetched_addresses_.find(tablet_id);
-        fetched != owner_.fetched_addresses_.end() && tablet_id != request_.tablet_id) {
-      addresses.insert_range(addresses.begin(), fetched->second);
-    }
     // This server knows whether the tablet has been deleted, even if all its replicas are gone.
     addresses.push_back(owner_.local_address_);
-    std::vector<Address> distinct_addresses;
-    for (const Address& address : addresses) {
-      if (!std::ranges::contains(distinct_addresses, address))
-        distinct_addresses.push_back(address);
-    }
     const auto& tablet = tablets_.emplace_back(std::make_shared<RemoteTablet>());
     tablet->id = tablet_id;
     tablet->table = owner_.unlisted_table_.get();
-    context_.router.assign_replicas(*tablet, distinct_addresses);
+    owner_.assign_addresses(*tablet, addresses);
+    if (tablet_id == request_.tablet_id) {
+      context_.router.set_leader(*tablet, context_.servers.get_server(owner_.local_address_));
+    } else {
+      owner_.remote_tablets_.push_back(tablet);
+      owner_.schedule_address_fetch();
+    }
     return tablet.get();
   }
 
@@ -119,8 +120,6 @@ class TransactionRecovery::Run {
       if (sent || (is_decision && decision_.state != kPrepared)) {
         return on_reply(TransactionReply(decision_));
       }
-      owner_.fetch_addresses(
-          {std::from_range, other_tablets_ | std::views::transform(&RemoteTablet::id)});
       finish_recovery(std::move(sent));
     });
   }
@@ -241,25 +240,47 @@ TransactionRecovery::TransactionRecovery(Environment& environment,
           environment,
           ClientOptions{.master_addresses = std::move(master_addresses),
                         .cluster_pin = std::make_shared<ClusterPin>(cluster_id.value)})),
+      fetch_timer_(std::make_unique<Timer>(context_->scheduler)),
       local_address_(std::move(local_address)) {}
 
 TransactionRecovery::~TransactionRecovery() = default;
 
-void TransactionRecovery::fetch_addresses(const std::vector<TabletId>& tablet_ids) {
-  pb::LocateTabletsRequest request;
-  for (const TabletId id : tablet_ids) {
-    if (fetching_ids_.insert(id).second) request.add_tablet_ids(id.value);
+void TransactionRecovery::assign_addresses(RemoteTablet& tablet,
+                                           const std::vector<Address>& addresses) {
+  const auto fetched = fetched_addresses_.find(tablet.id);
+  std::vector<Address> distinct_addresses;
+  if (fetched != fetched_addresses_.end()) distinct_addresses = fetched->second;
+  for (const Address& address : addresses) {
+    if (!std::ranges::contains(distinct_addresses, address)) distinct_addresses.push_back(address);
   }
-  if (request.tablet_ids().empty()) return;
-  auto on_response = [this, request](const Result<pb::LocateTabletsResponse>& response) {
-    for (const uint64_t id : request.tablet_ids()) fetching_ids_.erase({id});
+  context_->router.assign_replicas(tablet, distinct_addresses);
+}
+
+void TransactionRecovery::schedule_address_fetch() {
+  if (std::exchange(is_fetch_scheduled_, true)) return;
+  fetch_timer_->start_timer(kAddressFetchInterval, [this] { fetch_addresses(); });
+}
+
+void TransactionRecovery::fetch_addresses() {
+  std::erase_if(remote_tablets_, [](const auto& tablet) { return tablet.expired(); });
+  is_fetch_scheduled_ = !remote_tablets_.empty();
+  if (!is_fetch_scheduled_) return;
+  std::set<TabletId> tablet_ids;
+  for (const auto& tablet : remote_tablets_) tablet_ids.insert(tablet.lock()->id);
+  pb::LocateTabletsRequest request;
+  for (const TabletId id : tablet_ids) request.add_tablet_ids(id.value);
+  auto on_response = [this](const Result<pb::LocateTabletsResponse>& response) {
+    is_fetch_scheduled_ = false;
+    schedule_address_fetch();
     if (!response) return;
     if (fetched_addresses_.size() > kMaxTabletsPerCluster) fetched_addresses_.clear();
-    for (const pb::TabletLocation& location : response->tablets()) {
-      std::vector<Address>& addresses = fetched_addresses_[{location.tablet_id()}] = {};
-      for (const pb::Member& member : location.replicas()) {
-        if (!member.is_learner()) addresses.push_back(member.address());
-      }
+    for (const pb::TabletLocation& location : response->tablets())
+      fetched_addresses_[{location.tablet_id()}] = list_voter_addresses(location);
+    for (const auto& weak_tablet : remote_tablets_) {
+      const std::shared_ptr<RemoteTablet> tablet = weak_tablet.lock();
+      if (tablet == nullptr) continue;
+      assign_addresses(*tablet, {std::from_range,
+                                 tablet->replicas | std::views::transform(&RemoteServer::address)});
     }
   };
   context_->master.send_call(kLocateTabletsMethod, request, kStepTimeout, std::move(on_response));

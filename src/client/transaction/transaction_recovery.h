@@ -3,7 +3,6 @@
 
 #include <map>
 #include <memory>
-#include <set>
 #include <vector>
 
 #include "client/operation.h"
@@ -16,6 +15,8 @@ namespace nyala {
 namespace client_internal {
 struct Context;
 struct RemoteTable;
+struct RemoteTablet;
+class Timer;
 }  // namespace client_internal
 
 /// A transaction that a tablet has prepared, or has committed and not forgotten.
@@ -48,15 +49,24 @@ class TransactionRecovery {
  private:
   class Run;
 
-  void fetch_addresses(const std::vector<TabletId>& tablet_ids);
+  /// Sets the replicas of `tablet` to its fetched voters, followed by `addresses`.
+  void assign_addresses(client_internal::RemoteTablet& tablet,
+                        const std::vector<Address>& addresses);
+  void schedule_address_fetch();
+  /// Updates all remote_tablets_ with one request, and repeats that until none is left.
+  void fetch_addresses();
 
   /// Stands for every participant's table, and is never refreshed: the catalog does not list a
   /// tablet that is being deleted, but that one must still be asked.
   const std::unique_ptr<client_internal::RemoteTable> unlisted_table_;
-  /// The voters that were fetched after a failure, in case the tablets have moved.
+  /// The voters that were fetched during slow recoveries, in case the tablets have moved.
   std::map<TabletId, std::vector<Address>> fetched_addresses_;
-  std::set<TabletId> fetching_ids_;
+  /// The other participants of the running recoveries.
+  std::vector<std::weak_ptr<client_internal::RemoteTablet>> remote_tablets_;
+  /// fetch_timer_ or the request is pending.
+  bool is_fetch_scheduled_ = false;
   const std::unique_ptr<client_internal::Context> context_;
+  const std::unique_ptr<client_internal::Timer> fetch_timer_;
   const Address local_address_;
 };
 

@@ -2,6 +2,7 @@
 #include <list>
 
 #include "common/limits.h"
+#include "protocol/cluster_admin_methods.h"
 #include "protocol/master_conversion.h"
 #include "protocol/transaction_protocol.h"
 #include "scenario/client/client_fixture.h"
@@ -184,6 +185,34 @@ TEST_F(TransactionTest, resolves_a_commit_whose_client_dies_at_any_time) {
   }
   EXPECT_GT(applied_count, 0);
   EXPECT_GT(aborted_count, 0);
+}
+
+TEST_F(TransactionTest, resolves_a_commit_whose_client_listed_former_replicas) {
+  CreateTable definition = make_count_table(12);
+  definition.replication_factor = 1;
+  start_cluster(definition);
+  const TableHandle stale_table = table_;
+  SimulatedNode& former_server = find_leader(1);
+  pb::SetServerModeRequest request;
+  request.set_address(former_server.get_address());
+  request.set_mode(pb::SERVER_MODE_DECOMMISSIONING);
+  check_ok(client_->get_master_client().run_call(kSetServerModeMethod, request, 1min));
+  wait_until([&] { return former_server.get_metric("nyala_tablet_replicas") == 0; });
+  Duration max_read_duration{};
+  for (Duration delay = 0us; delay < 20ms; delay += 500us) {
+    restart_client();
+    table_ = stale_table;
+    const Committer& committer = start_commit(make_increments(0, 100));
+    get_simulation().run_for(delay);
+    committer.machine->kill_process();
+    get_simulation().run_for(10ms);
+    const MonotonicTime start_time = get_time();
+    const Counts counts = check_ok(read_counts());
+    max_read_duration = std::max(max_read_duration, get_time() - start_time);
+    EXPECT_EQ(counts, counts.empty() ? Counts{} : make_counts(0, 100, counts.begin()->second));
+  }
+  EXPECT_GT(max_read_duration, kCoordinatorTimeout / 2);
+  EXPECT_LT(max_read_duration, 1500ms);
 }
 
 /// One of two leaders is slow, so the committer has learned that its votes take over 20 ms. Its
