@@ -37,9 +37,15 @@ def count_pruned_blocks(cluster):
 
 
 @pytest.fixture
-def parcels(create_cluster):
-    """A table without an index on a private cluster, and its copy in a heap table."""
+def parcels(create_cluster, request):
+    """A table without an index on a private cluster, and its copy in a heap table.
+
+    An indirect parameter is a setting of the reader's gateway.
+    """
     cluster = create_cluster(tservers=1, masters=1, gateways=2)
+    if setting := getattr(request, "param", None):
+        (cluster.directory / "gateway-1" / "custom.conf").write_text(f"{setting}\n")
+        cluster.restart_nodes("gateway-1")
     with (
         cluster.open_connection("gateway-0") as reference,
         cluster.open_connection("gateway-0") as writer,
@@ -251,15 +257,14 @@ def test_index_statements_have_the_errors_of_postgresql(session):
         session.execute("CREATE INDEX CONCURRENTLY ON t (a)")
 
 
+# A view would answer the queries, and its loads do not use the copies.
+@pytest.mark.parametrize("parcels", ["nyala.view_cache_size = 0"], indirect=True, ids=["no_views"])
 def test_repeated_queries_by_frequent_values_use_exact_clustered_copies(parcels):
     parcels.change_both_tables("UPDATE parcels SET serial = id % 500")
     parcels.change_both_tables("CREATE INDEX ON parcels (serial)")
-    # A variance and a list of values keep the gateway's views from answering them.
     queries = [
-        "SELECT id % 3, count(*), sum(amount), round(var_pop(serial::float8)) FROM parcels "
-        "WHERE serial = {} GROUP BY 1 ORDER BY 1",
-        "SELECT code, label FROM parcels WHERE serial IN ({}, -1) AND id > 99 "
-        "ORDER BY amount, id LIMIT 9",
+        "SELECT id % 3, count(*), sum(amount) FROM parcels WHERE serial = {} GROUP BY 1 ORDER BY 1",
+        "SELECT code, label FROM parcels WHERE serial = {} AND id > 99 ORDER BY amount, id LIMIT 9",
     ]
     for value in range(70):
         parcels.change_both_tables(
