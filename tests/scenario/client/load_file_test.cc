@@ -112,6 +112,39 @@ TEST_F(LoadFileTest, attaches_one_file_for_several_loaders_without_logging_rows)
   EXPECT_EQ(check_ok(read_counts()).at(0), 2);
 }
 
+TEST_F(LoadFileTest, views_get_attached_rows_by_steps_and_by_catch_ups) {
+  client_options_.views.min_row_count = 0;
+  start_cluster(make_count_table(2));
+  const Expression key = make_column_reference(table_->schema.columns[0]);
+  int64_t row_count = 0;
+  const auto check_scans = [&] {
+    const ScanResult totals = check_ok(
+        collect_rows({.aggregates = {{}, {AggregateKind::kMax, key}}, .is_aggregation = true}));
+    EXPECT_EQ(totals.batches.at(0).columns[0].get_int64(0), row_count);
+    EXPECT_EQ(totals.batches.at(0).columns[1].get_int64(0), row_count - 1);
+    const ScanResult last_row =
+        check_ok(collect_rows({.projections = {key}, .sort_keys = {{0, true}}, .limit = 1}));
+    EXPECT_EQ(last_row.batches.at(0).columns[0].get_int64(0), row_count - 1);
+  };
+  increment_rows(0, row_count = 10);
+  // With the second limit, each file makes its step a gap.
+  for (const uint64_t max_step_row_count : {100'000, 8}) {
+    client_options_.views.max_step_row_count = max_step_row_count;
+    restart_client();
+    for (int scan = 0; scan < 10; ++scan) check_scans();
+    const uint64_t hit_count = client_->get_statistics().view_hit_count;
+    const double attached_row_count = count_attached_rows();
+    for (int load = 0; load < 3; ++load) {
+      run_load(make_increments(row_count, row_count + 2000));
+      row_count += 2000;
+      check_scans();
+    }
+    EXPECT_GT(count_attached_rows() - attached_row_count, 3000);
+    EXPECT_EQ(client_->get_statistics().view_hit_count - hit_count, 6);
+    EXPECT_EQ(client_->get_statistics().view_build_count, 2);
+  }
+}
+
 TEST_F(LoadFileTest, seals_builds_when_the_client_needs_its_memory) {
   start_cluster(make_count_table(2));
   Loader& loader = start_loader(/*max_file_bytes=*/20'000);
