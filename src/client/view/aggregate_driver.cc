@@ -112,13 +112,19 @@ void AggregateDriver::advance_bounds(BoundPositions positions) {
 void AggregateDriver::inspect_view() {
   exec::AggregateView& view = cast_view(get_view());
   needs_refresh_ = view.needs_refresh();
+  adjoining_values_.resize(get_plan()->get_bounds().size());
+  for (size_t index = 0; index < adjoining_values_.size(); ++index) {
+    adjoining_values_[index] = view.get_adjoining_values(index);
+  }
   for (const exec::MarginRequest& request : view.take_margin_requests()) {
     const auto has_first_value = [&](const auto& entry) {
       return entry.second.column.column == request.column.column &&
              entry.second.values.contains_bounds({request.first_value, request.first_value});
     };
     if (std::ranges::none_of(margin_loads_, has_first_value)) {
+      is_requesting_ = true;
       margins_->start_load(request, get_last_snapshot());
+      is_requesting_ = false;
     }
   }
 }
@@ -126,11 +132,15 @@ void AggregateDriver::inspect_view() {
 std::span<const Expression> AggregateDriver::accept_margin_load(uint64_t load_id,
                                                                 const exec::MarginRequest& request,
                                                                 Timestamp snapshot) {
-  const auto has_column = [&](const exec::MovingBound& bound) {
-    return bound.column->column == request.column.column;
-  };
-  if (is_stopped() || is_stale() || get_last_snapshot().timestamp != snapshot ||
-      std::ranges::none_of(get_plan()->get_bounds(), has_column)) {
+  // Each acceptance adds columns to the load.
+  bool is_useful = is_requesting_;
+  for (size_t index = 0; index < adjoining_values_.size(); ++index) {
+    const int64_t value =
+        request.is_rising ? adjoining_values_[index].max : adjoining_values_[index].min;
+    is_useful |= get_plan()->get_bounds()[index].column->column == request.column.column &&
+                 request.values.contains_bounds({value, value});
+  }
+  if (!is_useful || is_stopped() || is_stale() || get_last_snapshot().timestamp != snapshot) {
     return {};
   }
   margin_loads_.emplace(load_id, request);

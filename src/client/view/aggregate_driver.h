@@ -57,6 +57,10 @@ class AggregateDriver final : public ViewDriver, public MarginLoader::Subscriber
   /// The accepted loads whose rows the view does not have yet.
   std::map<uint64_t, exec::MarginRequest> margin_loads_;
   std::vector<std::unique_ptr<ViewRead>> margin_reads_;
+  /// By bound, as of the last task. See exec::BoundMargin.
+  std::vector<exec::Bounds> adjoining_values_;
+  /// Set while the loader offers this driver's own request.
+  bool is_requesting_ = false;
   bool is_advancing_ = false;
   bool needs_refresh_ = false;
 };

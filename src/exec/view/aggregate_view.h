@@ -31,6 +31,10 @@ class AggregateView final : public View {
 
   /// Returns the loads that answer_scan and advance_bounds have asked for.
   std::vector<MarginRequest> take_margin_requests() { return std::exchange(margin_requests_, {}); }
+  /// See BoundMargin.
+  Bounds get_adjoining_values(size_t bound_index) const {
+    return bounds_[bound_index].margin.get_adjoining_values(get_position(bound_index));
+  }
   /// Offers a load at the view's snapshot, of at least its columns.
   void start_margin_load(uint64_t load_id, const MarginRequest& request);
   /// `rows` is null if the load has failed.

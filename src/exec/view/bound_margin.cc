@@ -39,6 +39,12 @@ Bounds BoundMargin::get_values() const {
                            : Bounds{segments_.front().values.min, segments_.back().values.max};
 }
 
+Bounds BoundMargin::get_adjoining_values(int64_t position) const {
+  const Bounds values = get_values();
+  if (values.is_empty()) return {position - 1, position};
+  return {add_saturating(values.min, -1), add_saturating(values.max, 1)};
+}
+
 uint64_t BoundMargin::count_rows() const {
   uint64_t row_count = loading_segment_ ? loading_segment_->row_count : 0;
   for (const Segment& segment : segments_) row_count += segment.row_count;

@@ -36,6 +36,8 @@ class BoundMargin {
   BoundMargin(Expression column, std::span<const Expression> columns);
 
   const Expression& get_column() const { return column_; }
+  /// Returns the values with which a load would have to extend it downward and upward.
+  Bounds get_adjoining_values(int64_t position) const;
   bool contains_values(Bounds values) const { return get_values().contains_bounds(values); }
   /// False if `values` probably have too many rows.
   bool can_hold_values(Bounds values, const Limits& limits) const;
