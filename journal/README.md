@@ -151,6 +151,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Numerics, intervals, enums, domains and arrays](design/types-stored-as-text.md)
 - [The uncached scan rate](design/uncached-scan-rate.md)
 - [Version columns and tombstones](design/version-columns.md)
+- [Views in the hard cases](design/view-upkeep.md)
 - [Row values that look like WAL headers](design/wal-framing.md)
 - [The shared WAL](design/wal-group-commit.md)
 - [Division, variance, text functions, HAVING and duplicate join keys](design/wider-pushdown.md)

@@ -29,7 +29,7 @@ The second option was rejected on these counts alone. It would win with dozens o
 | Strings in a step | One dictionary per block, which all views share | Gathering rows per view, as the servers did: each view hashes every string again |
 | Floating-point sums | Exact expansions | A plain sum, which keeps the rounding error of every retracted value. 128-bit fixed point needs 135 bits for values from 1e-6 to 1e9 |
 | Threads | One task at a time per view, which owns it. No mutex | |
-| A recovery that discards writes | The feed compares recovery epochs, and bridges no gap above 10 s | |
+| A recovery that discards writes | The feed compares recovery epochs, and at first bridged no gap above 10 s | |
 
 ## Figures
 
@@ -50,15 +50,7 @@ One machine of 32 cores, otherwise idle. `dense` with 12 million rows and the po
 
 ## What remains
 
-| Gap | Next step |
-|---|---|
-| After a split, a change to an inherited block that no scan has read ends the feed | Let `read_changes` load the block's key filter |
-| A statement that changes over 262,144 rows on one server rebuilds every view of its table, on every gateway | Read such a step in parts |
-| Each view loads its own margins, and a feed carries rows that no view selects | Share margins, and send the views' common bounds with each round |
-| The first scan of a value of a first-rows view waits for a round and then for its load | [Done](portal-loads.md) |
-| A gateway exports no metric of its views | Publish `ClientStatistics` through the shared state |
-| Followers' pages for the feed's columns are warmed only by other scans | Repeat some rounds on followers |
-| Variance, text extremes and sums of intervals have no retractable state | |
+[Views in the hard cases](view-upkeep.md) closed most gaps of this design, and lists the others.
 
 ## At full size
 

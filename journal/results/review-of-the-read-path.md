@@ -55,3 +55,4 @@ No run had a sanitizer, a mixed cluster of real processes, or views on more than
 | `aggregates_in_two_rounds_without_advancing_cluster_time` runs without views | Right: it counts the calls of a plain scan. No test checks that a feed's rounds leave the cluster's time alone |
 
 No test isolates the feed's checks of the recovery epochs and of the fence epoch, because the tested recovery also takes longer than the gap of 10 s.
+That gap [no longer ends a feed](../design/view-upkeep.md).

@@ -297,11 +297,19 @@ TEST_F(ViewTest, catches_up_with_steps_that_have_too_many_rows) {
 }
 
 TEST_F(ViewTest, keeps_its_view_while_all_servers_are_down_and_their_pages_are_then_absent) {
-  cluster_options_.tserver.storage.block_cache_bytes = 1;
   cluster_options_.tserver.maintenance.max_unflushed_age = 1s;
-  start_filled_cluster(make_count_table(1));
+  CreateTable definition = make_count_table(1);
+  for (uint32_t id = 3; id < 20; ++id) {
+    definition.schema.columns.push_back({ColumnId{id}, fmt::format("c{}", id), {TypeKind::kInt64}});
+  }
+  start_filled_cluster(definition);
   increment_rows(1000, 20'000);
-  count_misses({20'000, 20'000});
+  ScanPlan plan = make_totals_plan();
+  for (uint32_t id = 3; id < 20; ++id) {
+    plan.aggregates.push_back({AggregateKind::kCount, get_column(ColumnId{id})});
+  }
+  for (int round = 0; round < 200 && get_hit_count() == 0; ++round)
+    run_burst(plan, 1, {20'000, 20'000});
   get_simulation().run_for(5s);
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
   get_simulation().run_for(25s);
@@ -310,8 +318,11 @@ TEST_F(ViewTest, keeps_its_view_while_all_servers_are_down_and_their_pages_are_t
   std::vector<WriteBatch> batches;
   for (int64_t key = 0; key < 20'000; key += 50) batches.push_back(make_increments(key, key + 1));
   write_batches(batches);
-  EXPECT_EQ(count_misses({20'000, 20'400}), 0);
+  run_burst(plan, 1, {20'000, 20'400});
+  EXPECT_EQ(get_hit_count(), 2);
   EXPECT_GT(get_count(ViewCounter::kFailedRounds), 0);
+  // The absent pages exceed what a round may cost on one tablet.
+  EXPECT_GT(get_count(ViewCounter::kGaps), 0);
   EXPECT_EQ(get_build_count(), 1);
 }
 
