@@ -52,6 +52,8 @@ The columns alternated, and each cell has both runs. The first column has the ea
 With 24 million rows, 300 tablets and six loaders, the servers took 4.2 µs and the loaders 2.5 µs per row, and a replica wrote 83 bytes and stored 76.
 The leaders moved about 600 times in that run, so the loaders sent 55% of the rows again, and 4% were written as rows. In no run did the index files need a merge yet.
 
+At full size [the load failed](../bugs/open/load-files-fail-on-saturated-links.md), so load files are off by default. That comes before the steps below.
+
 ## Next: atomic loads and large updates
 
 `COPY`, `INSERT ... SELECT`, rewrites, `import --atomic` and ingest's first copy still stage rows, and a commit of 10 million rows blocks the latest scans of its table for 2 to 3 s. None of this section is built.

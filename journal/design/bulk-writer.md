@@ -30,7 +30,7 @@ The first window started at 256 KiB and tolerated twice the lowest latency. Sixt
 | Three servers, µs | 27.6 | 15.7 | 17.4 | 12.8 |
 | Client, µs | 5.0 | 2.2 | 3.8 | 2.4 |
 
-About 10 µs remain in the write pool, which compresses, and applies on three replicas. That bounds the full load at about 200 s on 240 cores. [Attached files](attached-files.md) remove most of it.
+About 10 µs remain in the write pool, which compresses, and applies on three replicas. That bounds the full load at about 200 s on 240 cores. [Attached files](attached-files.md) would remove most of it.
 
 ## Followers
 

@@ -16,8 +16,7 @@ namespace nyala {
 /// durable and visible. Destruction cancels the unfinished writes.
 ///
 /// It buffers ClientOptions::max_buffered_write_bytes, or 128 KiB per tablet up to 384 MiB if that
-/// is more. It also keeps the compressed rows that it has sent for a load file until that is
-/// attached (docs/internals/loads.md). Thread-safe, so one writer per process and table is enough.
+/// is more. Thread-safe, so one writer per process and table is enough.
 class BulkWriter {
  public:
   /// A `session_name` that is not empty has the effect of Client::create_fencing_session.

@@ -105,7 +105,7 @@ Result<void> BulkSender::add_rows(const EncodedBatch& batch) {
 // Hashing fills the entries of all tablets at the same time, and that burst would fill the links'
 // queues. So the first ones have different sizes.
 size_t BulkSender::choose_entry_bytes(uint32_t tablet_index) {
-  if (std::exchange(buffers_[tablet_index].has_had_entry, true) ||
+  if (std::exchange(buffers_[tablet_index].has_had_entry, true) || !files_ ||
       buffers_.size() < kMinStaggeredTabletCount) {
     return entry_bytes_;
   }
