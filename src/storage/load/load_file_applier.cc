@@ -192,9 +192,9 @@ Result<void> attach_rowsets(StoreState& state, const LoadFileReader& reader, Tim
 RowsetList LoadFileApplier::list_unchecked_rowsets(const std::string& path) const {
   RowsetList rowsets = state_.live->get_rowsets();
   if (path != checked_path_) return rowsets;
-  std::erase_if(rowsets, [&ids = disjoint_rowset_ids_](const auto& rowset) {
-    return std::ranges::contains(ids, rowset->id);
-  });
+  const std::span<const uint64_t> ids = disjoint_rowset_ids_;
+  std::erase_if(rowsets,
+                [ids](const auto& rowset) { return std::ranges::contains(ids, rowset->id); });
   return rowsets;
 }
 
