@@ -17,6 +17,8 @@ install(TARGETS nyala_client_shared EXPORT nyala LIBRARY DESTINATION lib
         INCLUDES DESTINATION include include/nyala)
 install(DIRECTORY src/client src/common src/exec src/io DESTINATION include/nyala FILES_MATCHING PATTERN *.h
         PATTERN testing EXCLUDE)
+# client/scan.h includes it.
+install(FILES src/protocol/request_origin.h DESTINATION include/nyala/protocol)
 # Outside a conda environment, a consumer also needs these files and the toolchain's libraries.
 if(NOT CMAKE_INSTALL_PREFIX STREQUAL CMAKE_PREFIX_PATH)
   install(DIRECTORY ${CMAKE_PREFIX_PATH}/include/fmt ${CMAKE_PREFIX_PATH}/include/prometheus DESTINATION include)
