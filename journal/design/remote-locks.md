@@ -10,6 +10,7 @@ Every other catalog worker takes them as `ShareLock`, which blocks no reader, an
 | Event | Handled by |
 |---|---|
 | A gateway is slow, paused or cut off | The eviction that any entry of the log causes. It serves again only with the lock |
+| The timestamp tablet has no majority | The masters acknowledge a lock or a release without logging their positions there, since masters that have lost a lock reject its commit. At first they waited, and `TRUNCATE` in a block then failed after 30 s |
 | A gateway starts, or the leading master changes | The log. The masters store a checkpoint's position as before the first lock that exists: a review found that it could otherwise hide one |
 | The worker restarts | It crashes the gateway's sessions, and the next worker reads the locks from the log. A plain exit was tried first: PostgreSQL then leaks the session locks, and releasing them would wake the writers |
 | The replay yields to a deadlock | It runs in a subtransaction, because an abort at the top level releases session locks. Its next attempt waits for the relation's readers, which the watchdog can then end. Without that, PostgreSQL rejected each attempt at once, and the replay never finished |

@@ -53,9 +53,15 @@ class FenceLogger {
   bool is_enforcement_pending_ = false;
 };
 
-/// True for the methods whose success acknowledges a change to a user.
-constexpr bool needs_logged_positions(RpcMethod method) {
-  return method == kChangeCatalogMethod.id || method == kUpdateSequenceMethod.id;
+/// True if `response` acknowledges a change to a user.
+bool needs_logged_positions(RpcMethod method, const auto& /*response*/) {
+  return method == kUpdateSequenceMethod.id;
+}
+
+/// A relation lock is no such change: masters that have lost it reject the commit that requires it.
+inline bool needs_logged_positions(RpcMethod method, const pb::ChangeCatalogResponse& response) {
+  return method == kChangeCatalogMethod.id && !response.entry().has_relation_lock() &&
+         response.entry().released_lock_ids().empty();
 }
 
 /// Returns the durable WAL position of each of `masters`, as far as `core` knows it.

@@ -52,7 +52,7 @@ class LeaderGate {
                 recorded ? responder.send_response(encoded)
                          : responder.send_error(recorded.error());
               };
-              if (!needs_logged_positions(method.id)) return send_response({});
+              if (!needs_logged_positions(method.id, *response)) return send_response({});
               fence_logger_.log_positions(method.id, std::move(send_response));
             });
           });
