@@ -1,6 +1,5 @@
 """A drop whose tablets have missed its reservation."""
 
-import nyala
 import pytest
 from cluster_control import wait_until
 from faults.placement import get_server_names
@@ -11,7 +10,7 @@ CREATE_FALLBACK = "CREATE SCHEMA fallback; CREATE TABLE fallback.alerts (id int 
 
 @pytest.fixture
 def alert_cluster(create_cluster):
-    cluster = create_cluster(masters=1, memory_limit="256MiB")
+    cluster = create_cluster(masters=1, gateways=2, memory_limit="256MiB")
     session = cluster.open_connection()
     session.execute(
         "CREATE TABLE alerts (id int PRIMARY KEY) WITH (tablets = 1, replication_factor = 1)"
@@ -22,13 +21,14 @@ def alert_cluster(create_cluster):
 
 def test_drop_in_block_keeps_a_write_that_another_schema_would_get(alert_cluster):
     [server_name] = get_server_names(alert_cluster, "alerts", 0)
-    session = alert_cluster.open_connection()
+    session, writer = (alert_cluster.open_connection(f"gateway-{index}") for index in range(2))
     session.execute(CREATE_FALLBACK)
-    table = nyala.connect(alert_cluster.directory).open_table("alerts")
+    writer.execute("SET search_path = public, fallback")
     alert_cluster.stop_nodes(server_name)
     execute_statements(session, "BEGIN", "DROP TABLE alerts")
     alert_cluster.start_nodes(server_name)
-    table.upsert({"id": [1]})
+    # The write waits until the block is idle, and then ends its lock.
+    writer.execute("INSERT INTO alerts VALUES (1)")
     assert try_statement(session, "COMMIT") == "40001"
     assert try_statement(session, "SELECT id FROM alerts WHERE id = 1") == [(1,)]
 

@@ -7,8 +7,7 @@ PostgreSQL makes the write wait, and then stores it in the table of that name in
 
 **Cause.** The commit looked at other schemas only if the tablets had answered the reservation.
 
-**Fix.** It does whenever the reservation was sent. [Two related cases](unreserved-drop-deletes-write.md) remain.
-
-**Cost.** While a table's tablets are unavailable, a block cannot drop it if another schema has its name. `DROP TABLE` outside a block still can.
+**Fix.** At first, it did whenever the reservation was sent. A block then could not drop an unavailable table whose name another schema had, and [two related cases](unreserved-drop-deletes-write.md) remained.
+Now SQL writers wait for [a lock on the other gateways](../../../design/remote-locks.md). A native write has no `search_path`, so it counts as one before the drop.
 
 **Test.** `tests/sql/ddl/test_drop_during_outage.py`.
