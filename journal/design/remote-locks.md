@@ -13,6 +13,7 @@ Every other catalog worker takes them as `ShareLock`, which blocks no reader, an
 | The timestamp tablet has no majority | The masters acknowledge a lock or a release without logging their positions there, since masters that have lost a lock reject its commit. At first they waited, and `TRUNCATE` in a block then failed after 30 s |
 | A gateway starts, or the leading master changes | The log. The masters store a checkpoint's position as before the first lock that exists: a review found that it could otherwise hide one |
 | The worker restarts | It crashes the gateway's sessions, and the next worker reads the locks from the log. A plain exit was tried first: PostgreSQL then leaks the session locks, and releasing them would wake the writers |
+| A backend crashes | The gateway serves again only once its next worker has registered. [At first it did not wait](../bugs/fixed/ddl/crash-of-backend-drops-remote-locks.md) |
 | The replay yields to a deadlock | It runs in a subtransaction, because an abort at the top level releases session locks. Its next attempt waits for the relation's readers, which the watchdog can then end. Without that, PostgreSQL rejected each attempt at once, and the replay never finished |
 | A writer holds the relation | The watchdog ends it after 3 s, as it would at the replay. `lock_timeout` ends the wait earlier |
 | The owner is idle, dead or deadlocked | Its watchdog stops renewing. After 3 s, a gateway with a waiter appends the release, and the masters reject a commit that names a released lock. No clock decides an answer |

@@ -43,6 +43,9 @@ struct Registration {
   std::atomic<uint64_t> generation;
   /// The latest definitions that were committed locally. A crash can lose them.
   std::atomic<uint64_t> definition_position;
+  /// A restarted catalog worker must register again before the gateway serves, because the previous
+  /// one has left the cluster or has held remote locks.
+  std::atomic<bool> must_register;
   /// See pb::ReadDdlLogRequest.
   std::atomic<uint64_t> applied_request_id;
   /// The replay has skipped a statement, or could not define an object as it was logged.

@@ -2,6 +2,7 @@
 
 import os
 import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
 
 import psycopg
@@ -183,3 +184,30 @@ def test_drop_of_a_column_without_its_tablets_keeps_a_positional_insert(create_c
     writer.execute("INSERT INTO t VALUES (1, 5)")
     assert try_statement(owner, "COMMIT") == "40001"
     assert try_statement(writer, "TABLE t") == [(1, 5, None)]
+
+
+def test_no_write_passes_after_the_crash_of_a_backend(create_cluster):
+    """The paused master delays the lock of the next catalog worker."""
+    cluster = create_cluster(masters=1, tservers=1, gateways=2, memory_limit="256MiB")
+    owner, crashed = (cluster.open_connection(f"gateway-{index}") for index in range(2))
+    owner.execute("""CREATE TABLE t (id int PRIMARY KEY) WITH (tablets = 1);
+        CREATE TABLE other (id int PRIMARY KEY) WITH (tablets = 1); CREATE VIEW v AS TABLE t""")
+    # The crash must not lose these definitions.
+    crashed.execute("CHECKPOINT")
+    owner.execute(f"BEGIN; {SWITCH}")
+
+    def try_write():
+        with suppress(psycopg.OperationalError), cluster.open_connection("gateway-1") as session:
+            session.execute("SET lock_timeout = '300ms'")
+            return try_statement(session, "INSERT INTO v VALUES (1)") != "40001"
+
+    with ThreadPoolExecutor(1) as executor:
+        cluster.pause_nodes("master-0")
+        os.kill(crashed.info.backend_pid, signal.SIGKILL)
+        write = executor.submit(wait_until, try_write)
+        wait([write], timeout=2)
+        cluster.resume_nodes("master-0")
+        while not write.done():
+            owner.execute(PAUSE)
+        write.result()
+    assert try_statement(owner, "COMMIT") == "40001" or try_statement(owner, "TABLE t") == []

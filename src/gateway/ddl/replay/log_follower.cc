@@ -65,7 +65,7 @@ LogFollower::LogFollower() {
   shared_state.catalog_worker_pid = MyProcPid;
   run_transaction([&] { shared_state.applied_position = read_applied_position(); });
   const Registration& registration = get_registration();
-  shared_state.is_serving = registration.generation != 0 &&
+  shared_state.is_serving = registration.generation != 0 && !registration.must_register &&
                             shared_state.applied_position >= registration.definition_position;
 }
 
@@ -101,6 +101,7 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
     if (changes_definitions(entry) || is_remote_lock(entry)) {
       last_outcome_ = replay_entry(entry, [this] { report_progress(); });
       if (last_outcome_ != ReplayOutcome::kApplied) break;
+      if (holds_remote_locks()) get_registration().must_register = true;
     }
     if (changes_definitions(entry)) {
       announce_catalog_change();
@@ -127,6 +128,8 @@ Result<LogProgress> LogFollower::follow_log(std::chrono::milliseconds wait_time)
   if (progress.has_changed_definitions) run_transaction(refresh_session_roles);
   if (last_outcome_ != ReplayOutcome::kFailed) publish_generation(response);
   progress.is_current = shared_state.applied_position >= response.last_position();
+  if (progress.is_current && shared_state.is_serving && !holds_remote_locks())
+    get_registration().must_register = false;
   return progress;
 }
 
@@ -157,8 +160,7 @@ void LogFollower::publish_generation(const pb::ReadDdlLogResponse& response) {
 
 void LogFollower::leave_cluster() {
   get_shared_state().is_serving = false;
-  // A restarted worker must not resume this registration.
-  get_registration().definition_position = UINT64_MAX;
+  get_registration().must_register = true;
   remove_reader(get_shared_state().reader_id);
 }
 
