@@ -42,6 +42,29 @@ def test_idle_holder_fails_after_a_native_write(gateway_pair, owner):
     assert try_statement(owner, "COMMIT") == "40001"
 
 
+def test_lock_of_a_view_covers_a_table_that_ddl_has_locked(gateway_pair, owner):
+    owner.execute("BEGIN; ALTER TABLE t ALTER id SET DEFAULT 0; LOCK v")
+    gateway_pair.open_session(1).execute("INSERT INTO t VALUES (1)")
+    assert try_statement(owner, "TRUNCATE t; COMMIT") == "40001"
+    assert gateway_pair.read_column("t", 0) == [1]
+
+
+@pytest.mark.parametrize(
+    "definition",
+    [
+        "CREATE TABLE added AS TABLE other",
+        "DROP TABLE other",
+        "TRUNCATE other; INSERT INTO other VALUES (2)",
+        "ALTER TABLE other ALTER id TYPE bigint",
+        "ALTER TABLE other ADD size int",
+    ],
+)
+def test_lock_of_a_view_can_follow_unrelated_ddl(owner, definition):
+    owner.execute("CREATE TABLE other (id int PRIMARY KEY) WITH (tablets = 1)")
+    owner.execute(f"BEGIN; {definition}; LOCK v")
+    assert try_statement(owner, "COMMIT") == "COMMIT"
+
+
 def test_holders_on_two_gateways_run_in_turn(gateway_pair, owner):
     increment = "BEGIN; LOCK t; INSERT INTO t SELECT count(*) FROM t; COMMIT"
 

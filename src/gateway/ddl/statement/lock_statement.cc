@@ -57,6 +57,10 @@ std::vector<Oid> list_named_relations(const LockStmt* statement) {
   return relation_ids;
 }
 
+bool is_view(Oid relation_id) {
+  return pg_call([&] { return get_rel_relkind(relation_id); }) == RELKIND_VIEW;
+}
+
 void lock_tables(std::span<const Oid> relation_ids) {
   std::vector<TableTablets> tables;
   for (const Oid id : relation_ids) {
@@ -83,13 +87,11 @@ void run_lock_statement(const UtilityCall& call, NextStep<UtilityCall> run_next)
   RequireTransactionBlock(call.context == PROCESS_UTILITY_TOPLEVEL, "LOCK TABLE");
   cpp_call([&] {
     acquire_ddl_turn(statement, list_named_relations(statement));
-    const std::vector<Oid> earlier_ids = list_locked_relations();
     pg_call([&] { run_next(call); });
-    // The lock of a view extends to its tables.
     std::vector<Oid> relation_ids = list_named_relations(statement);
-    for (const Oid id : list_locked_relations()) {
-      if (!std::ranges::contains(earlier_ids, id)) relation_ids.push_back(id);
-    }
+    // The lock of a view extends to its tables, which earlier DDL may have locked too.
+    if (std::ranges::any_of(relation_ids, is_view))
+      relation_ids.append_range(list_locked_relations());
     lock_tables(relation_ids);
     release_idle_ddl_lock();
   });
