@@ -40,6 +40,7 @@ With means instead of medians, choosing between two slow followers by their dela
 | A server takes the fetch in a writer's read for issued | A write that a scan has overtaken is stamped above that scan's snapshot, and needed a fetch to issue it. That was 44 fetches a second on each server, and made the voters the busiest ones |
 | A successor holds redirected writes for 125 ms if the former leader is slow | After 25 ms it sent them back, and the client then repeated them one at a time: up to 165 ms in the simulator |
 | A leader does not return within a second of a tick with slow links | A takeover at the onset left it without traffic, so it returned just before its verdict |
+| The limit of a tenth of the servers is gone, with its two tests | It meant two of eleven neighbors |
 | `nyala status` names a slow server only after 15 s | Some server is always slow |
 
 ## Rejected on paper
@@ -50,3 +51,7 @@ With means instead of medians, choosing between two slow followers by their dela
 | Acknowledging a write once all tablets have closed it, or stamping it in the future | A write of one row would wait for the slowest of all servers, or for the whole lead |
 | Followers that close a timestamp without their leader | An entry that the leader has stamped below it must then be retracted, which is an election |
 | Starting a round beside its fetch, at a guessed timestamp | It saves 5 ms of a query, but the next writes are stamped above a timestamp that is not known to be issued |
+
+## On real machines
+
+[At full size](../results/full-size-with-brownouts.md), the verdicts lowered the mean of the medians from 147 to 101 ms, in one alternating run. That is far from the model: 17 servers were slow instead of 8, and each had twice as many peers.
