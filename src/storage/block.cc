@@ -224,6 +224,7 @@ void Block::add_dirty_page(size_t slot_index, Page page) {
 }
 
 void Block::age_pages() {
+  has_recent_miss = false;
   keys.excess_probe_count /= 2;
   keys.age_cache();
   old_versions.age_versions();

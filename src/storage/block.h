@@ -301,6 +301,8 @@ class Block {
   PinCount slot_pin_count = 0;
   UsageCounter slot_usage;
   UsageCounter page_list_usage;
+  /// A full cache has been asked to admit its pages since the last sweep. See ReadAhead.
+  bool has_recent_miss = false;
   /// Some page is dirty.
   bool has_dirty_page = false;
   /// Every page is dirty, and so present.

@@ -3,6 +3,7 @@
 
 #include "storage/block.h"
 #include "storage/cache/shared_context.h"
+#include "storage/cache_loading.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_machine.h"
 #include "storage/testing/test_scan.h"
@@ -159,6 +160,25 @@ TEST_F(FileReadsTest, page_lists_are_evicted_after_the_pages) {
                                           8);
   EXPECT_EQ(0, measure_scan("page_list_loads"));
   EXPECT_GT(measure_scan("page_loads"), 0);
+}
+
+TEST_F(FileReadsTest, full_cache_admits_the_blocks_that_are_missed_again) {
+  MemoryCharge charge(static_cast<SharedContext&>(*machine_.context).accounts.cache);
+  charge.set_bytes(kCacheBytes / 5 * 4);
+  // The first draws of the sample admit nothing.
+  EXPECT_EQ(kBlockCount, measure_scan("page_loads"));
+  EXPECT_EQ(kBlockCount, measure_scan("page_loads"));
+  EXPECT_EQ(0, measure_scan("page_loads"));
+}
+
+TEST_F(FileReadsTest, full_cache_admits_the_blocks_of_a_warm_up_at_once) {
+  MemoryCharge charge(static_cast<SharedContext&>(*machine_.context).accounts.cache);
+  charge.set_bytes(kCacheBytes / 5 * 4);
+  const auto directory = check_ok(store_->open_snapshot(now_))->open_directory({});
+  const auto cursor = directory->open_cursor({0, 0, kBlockCount}, /*reads_all_keys=*/true);
+  require_cache_admission(*cursor);
+  while (check_ok(cursor->advance_block()) != 0) check_ok(cursor->read_column(kVersionColumn, {}));
+  EXPECT_EQ(0, measure_scan("page_loads"));
 }
 
 TEST_F(FileReadsTest, guard_above_the_bounds_of_its_page_reads_no_cell) {

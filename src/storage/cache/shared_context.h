@@ -103,6 +103,8 @@ class SharedContext final : public StorageContext {
   /// For these two, see AllocationScope.
   MemoryAccount announced_memory;
   std::mutex shortage_mutex;
+  /// The sizes of the index runs that may be cached whole. The cache has their actual memory.
+  MemoryAccount reserved_index_memory;
   /// Not memory: the sum of StoreStatus::row_bytes.
   MemoryAccount stored_data;
   /// Part of the metadata.

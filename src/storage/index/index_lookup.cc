@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cstring>
 
-#include "storage/index_loading.h"
+#include "storage/cache_loading.h"
 #include "storage/read/snapshot_directory.h"
 
 namespace nyala::storage {
@@ -13,6 +13,9 @@ namespace {
 constexpr size_t kPrefetchDistance = 16;
 /// Reading this many chunks singly takes about as long as reading a whole run.
 constexpr uint32_t kMaxMissedChunkCount = 8;
+/// Whole runs displace pages from up to this share of the cache. A lookup probes every run, so a
+/// larger index would be loaded and evicted in turns.
+constexpr size_t kReservedShareDivisor = 2;
 
 /// A chunk that a lookup needs and the cache lacks.
 struct MissingChunk {
@@ -79,7 +82,19 @@ std::vector<MissingChunk> list_absent_chunks(const CachedRun& cached,
   return absent_chunks;
 }
 
-Result<void> search_missing_chunks(SharedContext& context, const IndexRun& run,
+/// Returns true if the whole run may enter the cache. Requires the chunk table and the mutex.
+bool reserve_run(SharedContext& context, CachedRun& cached) {
+  if (cached.reservation) return true;
+  const size_t size_bytes = cached.run.get_size_bytes();
+  if (!context.has_spare_cache() && context.reserved_index_memory.get_bytes() + size_bytes >
+                                        context.get_cache_limit_bytes() / kReservedShareDivisor) {
+    return false;
+  }
+  cached.reservation.emplace(context.reserved_index_memory).set_bytes(size_bytes);
+  return true;
+}
+
+Result<void> search_missing_chunks(SharedContext& context, const IndexRun& run, bool is_reserved,
                                    std::span<MissingChunk> chunks, size_t chunk_count,
                                    uint32_t rowset_index, IndexMatches& matches) {
   context.evict_excess();
@@ -98,7 +113,7 @@ Result<void> search_missing_chunks(SharedContext& context, const IndexRun& run,
     const ChunkView view(run, chunk.location, contents.data());
     for (const uint32_t hash : chunk.hashes)
       view.search_hash(hash, chunk_count, rowset_index, matches);
-    if (context.is_cache_full() && !context.draw_admission()) continue;
+    if (!is_reserved && context.is_cache_full() && !context.draw_admission()) continue;
     chunk.bytes = std::make_unique_for_overwrite<char[]>(contents.size());
     std::memcpy(chunk.bytes.get(), contents.data(), contents.size());
   }
@@ -128,9 +143,10 @@ Result<void> read_chunks(StoreState& state, StoreLock& lock, CachedRun& cached,
   if (loads_run) chunks = list_absent_chunks(cached, std::move(chunks));
   if (chunks.empty()) return {};
   cached.is_loading |= loads_run;
+  const bool is_reserved = cached.reservation.has_value();
   const Result<void> searched = run_unlocked(lock, [&] {
-    return search_missing_chunks(state.context, cached.run, chunks, chunk_count, rowset_index,
-                                 matches);
+    return search_missing_chunks(state.context, cached.run, is_reserved, chunks, chunk_count,
+                                 rowset_index, matches);
   });
   if (loads_run) cached.is_loading = false;
   RETURN_IF_ERROR(searched);
@@ -160,17 +176,16 @@ Result<bool> search_run(StoreState& state, StoreLock& lock, CachedRun& cached,
   // Concurrent lookups read single chunks meanwhile, and so each reaches a different run to load.
   cached.missed_chunk_count += chunks.size();
   const bool loads_run = cached.missed_chunk_count >= kMaxMissedChunkCount && !cached.is_loading &&
-                         state.context.has_spare_cache();
+                         reserve_run(state.context, cached);
   RETURN_IF_ERROR(
       read_chunks(state, lock, cached, std::move(chunks), loads_run, search.rowset_index, matches));
   return true;
 }
 
 Result<void> load_run(StoreState& state, StoreLock& lock, CachedRun& cached) {
-  cached.usage.record_use();
-  if (!state.context.has_spare_cache()) return {};
+  cached.usage.record_costly_use();
   RETURN_IF_ERROR(load_chunk_table(state, lock, cached));
-  if (cached.is_loading) return {};
+  if (cached.is_loading || !reserve_run(state.context, cached)) return {};
   IndexMatches unused;
   return read_chunks(state, lock, cached, {}, /*loads_run=*/true, 0, unused);
 }

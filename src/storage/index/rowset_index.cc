@@ -22,6 +22,7 @@ void RowsetIndex::age_runs() {
     decltype(cached->chunks)().swap(cached->chunks);
     cached->missed_chunk_count = 0;
     cached->charge.set_bytes(0);
+    cached->reservation.reset();
   }
 }
 

@@ -31,6 +31,8 @@ struct CachedRun {
   bool is_loading = false;
   UsageCounter usage;
   MemoryCharge charge;
+  /// Its share of SharedContext::reserved_index_memory. While it has one, every chunk is admitted.
+  std::optional<MemoryCharge> reservation;
 };
 
 /// For one column of one rowset, the blocks that have each value. Entries are only added, until a

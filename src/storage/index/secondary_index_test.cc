@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "exec/block_scan.h"
+#include "storage/cache/shared_context.h"
 #include "storage/format/manifest.h"
 #include "storage/testing/test_generator.h"
 #include "storage/testing/test_machine.h"
@@ -385,7 +386,7 @@ TEST_F(SecondaryIndexTest, files_have_row_numbers_only_from_cluster_version_7_on
   EXPECT_EQ(1, look_up_code(kRowsetRowCount + 77).scanned_row_count);
 }
 
-TEST_F(SecondaryIndexTest, repeated_misses_load_the_whole_run_unless_the_cache_is_full) {
+TEST_F(SecondaryIndexTest, repeated_misses_load_the_whole_run_unless_it_exceeds_its_share) {
   constexpr int64_t kRowCount = 1 << 15;
   constexpr int64_t kChunkCount = 32;
   store_.reset();
@@ -399,10 +400,16 @@ TEST_F(SecondaryIndexTest, repeated_misses_load_the_whole_run_unless_the_cache_i
     for (const int64_t code : list_keys(0, lookup_count)) EXPECT_EQ(1, count_candidates(code));
     return machine_.get_counter_value("index_chunk_reads") - previous_count;
   };
-  restart_store();
-  EXPECT_EQ(1, count_chunk_reads(1));
-  EXPECT_EQ(kChunkCount - 1, count_chunk_reads(16));
-  EXPECT_EQ(0, count_chunk_reads(1000));
+  for (const bool is_cache_full : {false, true}) {
+    restart_store();
+    // Other contents make the cache count as full, without any eviction.
+    MemoryCharge charge(static_cast<SharedContext&>(*machine_.context).accounts.cache);
+    charge.set_bytes(is_cache_full ? machine_.options.block_cache_bytes / 32 * 31 : 0);
+    EXPECT_EQ(1, count_chunk_reads(1));
+    // A full cache has not admitted the first seven chunks.
+    EXPECT_EQ(kChunkCount - 1 + (is_cache_full ? 7 : 0), count_chunk_reads(16));
+    EXPECT_EQ(0, count_chunk_reads(1000));
+  }
   machine_.context->set_block_cache_limit(0);
   EXPECT_LE(count_chunk_reads(16), 16);
 }

@@ -8,9 +8,12 @@ ReadAhead::~ReadAhead() {
   release_slots();
 }
 
-bool ReadAhead::should_admit() {
+bool ReadAhead::should_admit(Block& block) {
   if (state_.context.environment.should_inject_fault("storage.bypass_cache")) return false;
-  if (!state_.context.is_cache_full()) return true;
+  if (requires_admission_ || !state_.context.is_cache_full()) return true;
+  if (std::exchange(missed_block_id_, block.id) != block.id)
+    is_repeated_miss_ = std::exchange(block.has_recent_miss, true);
+  if (is_repeated_miss_) return true;
   if (!is_sampled_) is_sampled_ = state_.context.draw_admission();
   return *is_sampled_;
 }
@@ -23,7 +26,7 @@ Result<void> ReadAhead::load_slots(StoreLock& lock, Rowset& rowset,
                                    std::span<Block* const> blocks) {
   lock.assert_held(state_.mutex);
   release_slots();
-  if (should_admit()) {
+  if (should_admit(*blocks.front())) {
     for (Block* block : blocks) block->page_list_usage.record_costly_use();
   } else {
     transient_rowset_ = &rowset;
@@ -111,7 +114,7 @@ Result<Page> ReadAhead::load_page(StoreLock& lock, std::span<Block* const> block
       load_absent_pages(state_, lock, block, std::array{&column}, LoadMode::kMayBlock, &buffer_));
   Slot& slot = block.slots[column.slot];
   Page page = slot.page;
-  if (!slot.is_dirty && block.pin_count == 0 && !should_admit()) block.release_page(slot);
+  if (!slot.is_dirty && block.pin_count == 0 && !should_admit(block)) block.release_page(slot);
   return page;
 }
 

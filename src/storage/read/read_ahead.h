@@ -12,8 +12,9 @@
 namespace nyala::storage {
 
 /// On a miss it reads what the reader will need from the next blocks too, in one batch. While the
-/// cache is full, it leaves only a sample of what it loads there, so that one pass over a large
-/// table evicts little, and what is read repeatedly still gets in. Not thread-safe.
+/// cache is full, it admits only a sample of the blocks, and those that another reader has missed
+/// since the last sweep. So one pass over a large table evicts little, and what is read repeatedly
+/// gets in at its second read. Not thread-safe.
 ///
 /// `blocks` is always the current block and then the next ones, in pinned rowsets. The methods that
 /// take `lock` may release it meanwhile.
@@ -46,8 +47,11 @@ class ReadAhead {
                          bool is_sparse = false);
   /// Returns one row of that page, and adds nothing to the cache.
   Result<Value> load_cell(StoreLock& lock, Block& block, const ColumnInfo& column, size_t row);
-  /// Returns true if what is loaded for the current block stays in the cache.
-  bool should_admit();
+  /// Returns true if what is loaded for `block`, the current one, stays in the cache. Requires the
+  /// store's mutex.
+  bool should_admit(Block& block);
+  /// Makes a full cache admit every block.
+  void require_admission() { requires_admission_ = true; }
 
  private:
   /// Counts a miss of a sparse column. Returns true if the column is expected, or missed so often
@@ -66,6 +70,10 @@ class ReadAhead {
   std::vector<uint32_t> sparse_miss_counts_;
   /// Whether the current blocks are admitted to a full cache. Drawn on first use.
   std::optional<bool> is_sampled_;
+  /// The last block that was offered to a full cache, and its has_recent_miss before that.
+  std::optional<uint64_t> missed_block_id_;
+  bool is_repeated_miss_ = false;
+  bool requires_admission_ = false;
   Rowset* transient_rowset_ = nullptr;
   std::vector<Block*> transient_blocks_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exec/kernels/prefetch_queue.h"
+#include "storage/cache_loading.h"
 #include "storage/history/key_history.h"
 #include "storage/write/version_rules.h"
 
@@ -193,7 +194,7 @@ void SnapshotCursor::prefetch_rows(std::span<const ColumnId> column_ids,
   constexpr size_t kMaxPrefetchedRowCount = 8;
   if (!selection_.keys.empty()) return;
   const StoreLock lock(state_.mutex);
-  const Block& block = reader_.get_block();
+  Block& block = reader_.get_block();
   bool has_absent_page = false;
   for (const ColumnId column_id : column_ids) {
     const ColumnInfo* column = layout_.find_column(column_id);
@@ -210,7 +211,7 @@ void SnapshotCursor::prefetch_rows(std::span<const ColumnId> column_ids,
   // A longer scan reads ahead, and only what it has used so far.
   if (!has_absent_page || !range_ || block_count_ != 1 || selection_.is_cached_only) return;
   hinted_columns_.assign(column_ids.begin(), column_ids.end());
-  if (rows.size() == 1 && !read_ahead_.should_admit()) single_row_ = first_row_ + rows.front();
+  if (rows.size() == 1 && !read_ahead_.should_admit(block)) single_row_ = first_row_ + rows.front();
 }
 
 Result<bool> SnapshotCursor::advance_scan(StoreLock& lock) {
@@ -328,7 +329,7 @@ Result<bool> SnapshotCursor::advance_key_list(StoreLock& lock) {
     if (const size_t row = locations_[location_index_].row; row < row_count) select_row(row);
   }
   if (location_index_ == first_index + 1 && end_row_ != 0 && !selection_.is_cached_only &&
-      !read_ahead_.should_admit()) {
+      !read_ahead_.should_admit(*block)) {
     single_row_ = end_row_ - 1;
   }
   // Otherwise each column of a point read would wait for its own cache misses.
@@ -460,3 +461,11 @@ Result<Vector> SnapshotCursor::read_column(ColumnId column_id,
 }
 
 }  // namespace nyala::storage
+
+namespace nyala {
+
+void require_cache_admission(BlockCursor& cursor) {
+  if (auto* source = dynamic_cast<storage::SnapshotCursor*>(&cursor)) source->require_admission();
+}
+
+}  // namespace nyala

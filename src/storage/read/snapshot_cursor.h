@@ -35,6 +35,7 @@ class SnapshotCursor final : public BlockCursor {
   Result<RowBitmap> read_tombstones(Timestamp time);
   /// Returns the location of the current row 0.
   RowLocation get_first_location() const { return {&reader_.get_block(), first_row_}; }
+  void require_admission() { read_ahead_.require_admission(); }
 
  private:
   // These return false at the end, and otherwise set first_row_ and end_row_, possibly to an empty

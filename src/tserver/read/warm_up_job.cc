@@ -5,7 +5,7 @@
 #include "exec/kernels/row_set.h"
 #include "exec/plan/plan_validation.h"
 #include "exec/plan/range_pruning.h"
-#include "storage/index_loading.h"
+#include "storage/cache_loading.h"
 
 namespace nyala {
 namespace {
@@ -86,7 +86,9 @@ class WarmUpJob::Worker final : public ReadWorker {
       load_index(*job_.directories_[range.directory_index], range.blocks.rowset_index,
                  *job_.indexed_column_);
     }
-    if (!job_.columns_.empty()) cursor_ = job_.open_cursor(range);
+    if (job_.columns_.empty()) return false;
+    cursor_ = job_.open_cursor(range);
+    require_cache_admission(*cursor_);
     return false;
   }
 
