@@ -116,15 +116,16 @@ class BenchmarkRun {
 
   /// Saves the table's history whether or not the measurement succeeds.
   Result<void> measure_and_verify() {
-    ASSIGN_OR_RETURN(TableHistory history, TableHistory::begin_run(context_, options_));
-    options_.writes.first_operation_index = history.get_operation_count();
+    options_.writes.writer_count = choose_writer_count(options_.writes, options_.tablet_count);
+    RETURN_IF_ERROR(history_.begin_run(context_, options_));
+    options_.writes.first_operation_index = history_.get_operation_count();
     if (const Result<void> result = measure_phases(); !result) {
       if (!options_.state_directory.empty())
-        RETURN_IF_ERROR(history.end_run(context_.dataset, writer_records_));
+        RETURN_IF_ERROR(history_.end_run(context_.dataset, writer_records_));
       return result;
     }
     fmt::println(stderr, "checking the answers");
-    ASSIGN_OR_RETURN(const auto table, history.end_run(context_.dataset, writer_records_));
+    ASSIGN_OR_RETURN(const auto table, history_.end_run(context_.dataset, writer_records_));
     return verify_results(*table);
   }
 
@@ -188,8 +189,10 @@ class BenchmarkRun {
       if (!result) context_.stop_run(result.error());
       return result;
     });
-    if (options_.has_writes)
-      writer_records_ = run_writers(context_, options_.writes, options_.tablet_count, time_range);
+    if (options_.has_writes) {
+      writer_records_ = run_writers(context_, options_.writes, options_.tablet_count, time_range,
+                                    std::bind_front(&TableHistory::log_operations, &history_));
+    }
     const double write_seconds =
         std::max(options_.duration_seconds, get_seconds(Clock::now() - time_range.start));
     measurements_.queries = queries.get();
@@ -261,6 +264,7 @@ class BenchmarkRun {
   BenchmarkOptions options_;
   RunContext context_;
   ResourceMonitor resource_monitor_;
+  TableHistory history_;
   QueryLoad query_load_;
   QueryCoordinator coordinator_;
   std::vector<QueryRecord> quiet_queries_;

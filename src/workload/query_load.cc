@@ -1,5 +1,6 @@
 #include "workload/query_load.h"
 
+#include <future>
 #include <ranges>
 
 #include "workload/panels.h"
@@ -14,7 +15,8 @@ constexpr size_t kPanelSampleClassCount = 4;
 static_assert(std::to_underlying(QueryKind::kPanel) == kMixedQueryKindCount - 1);
 /// With drops_late_queries, no query is sent later than this after the end of the run.
 constexpr Duration kMaxFinalDelay = std::chrono::milliseconds(100);
-constexpr size_t kWarmUpThreadCount = 8;
+constexpr size_t kMaxWarmUpThreadCount = 128;
+constexpr Duration kProgressInterval = std::chrono::seconds(5);
 constexpr size_t kFetchRowCount = 2000;
 
 QueryMix draw_mix(const QueryMixOptions& options, Random& random) {
@@ -115,14 +117,22 @@ Result<void> QueryLoad::warm_up_connection(size_t connection_index) {
 
 Result<void> QueryLoad::open_connections() {
   if (options_.queries.get_total_rate() == 0) return {};
-  // The first connection fills the caches, which the others would all miss at once.
-  RETURN_IF_ERROR(warm_up_connection(0));
-  std::atomic<size_t> next_index = 1;
-  context_.run_threads(kWarmUpThreadCount, [&](size_t) -> Result<void> {
-    for (size_t index; (index = next_index++) < connections_.size();)
+  std::atomic<size_t> next_index = 0;
+  std::atomic<size_t> ready_count = 0;
+  const auto warm_up_connections = [&](size_t thread_index) -> Result<void> {
+    // The first connections fill the caches, which the others would all miss at once.
+    while (ready_count < thread_index) {
+      if (!context_.sleep_until(Clock::now() + std::chrono::milliseconds(10))) return {};
+    }
+    for (size_t index; (index = next_index++) < connections_.size(); ++ready_count)
       RETURN_IF_ERROR(warm_up_connection(index));
     return {};
+  };
+  const auto warm_up = std::async(std::launch::async, [&] {
+    context_.run_threads(std::min(connections_.size(), kMaxWarmUpThreadCount), warm_up_connections);
   });
+  while (warm_up.wait_for(kProgressInterval) == std::future_status::timeout)
+    fmt::println(stderr, "warmed up {} of {} connections", ready_count.load(), connections_.size());
   return context_.get_status();
 }
 

@@ -12,28 +12,18 @@ constexpr uint64_t kRowsPerSecondPerWriter = 500'000;
 constexpr uint64_t kTabletWritesPerSecondPerWriter = 80'000;
 constexpr size_t kSqlWriterCount = 16;
 
-size_t choose_writer_count(const WriteMixOptions& options, size_t tablet_count) {
-  if (options.writer_count != 0) return options.writer_count;
-  if (options.uses_sql) return kSqlWriterCount;
-  if (options.rows_per_second == 0) return get_generator_thread_count();
-  const uint64_t tablet_writes_per_second = options.rows_per_second *
-                                            std::min(options.batch_row_count, tablet_count) /
-                                            options.batch_row_count;
-  return 1 + std::max(options.rows_per_second / kRowsPerSecondPerWriter,
-                      tablet_writes_per_second / kTabletWritesPerSecondPerWriter);
-}
-
 /// One writer's share of the schedule, and its record.
 class Writer {
  public:
   Writer(RunContext& context, const WriteMixOptions& options, TimeRange time_range, size_t index,
-         size_t count, WriterRecord& record)
+         size_t count, const BatchObserver& observe_batch, WriterRecord& record)
       : context_(context),
         options_(options),
         time_range_(time_range),
         generator_(context.dataset, options, index, count),
         batch_index_(index),
         writer_count_(count),
+        observe_batch_(observe_batch),
         record_(record) {}
 
   Result<void> write_natively() {
@@ -55,6 +45,7 @@ class Writer {
               session->get_unfinished_count() * options_.batch_row_count < kClosedLoopWindowRows);
     };
     while (!context_.is_stopped() && has_next_batch()) {
+      RETURN_IF_ERROR(observe_batch_(get_end_operation_index()));
       std::vector<Event>& events = generate_batch();
       const auto batches = make_write_batches(context_.dataset, connection.table->schema, events);
       loop.run_until([] { return false; }, get_due_time() - Clock::now());
@@ -84,6 +75,7 @@ class Writer {
     RETURN_IF_ERROR(connection.execute_statement(
         fmt::format("SET nyala.atomic_commit = {}", options_.commits_atomically)));
     for (; has_next_batch(); batch_index_ += writer_count_) {
+      RETURN_IF_ERROR(observe_batch_(get_end_operation_index()));
       std::vector<Event>& events = generate_batch();
       const auto statements =
           make_sql_writes(context_.dataset, native_connection.table->schema, events);
@@ -112,9 +104,12 @@ class Writer {
            (!options_.drops_late_writes || Clock::now() < time_range_.end);
   }
 
+  uint64_t get_end_operation_index() const {
+    return options_.first_operation_index + (batch_index_ + 1) * options_.batch_row_count;
+  }
+
   std::vector<Event>& generate_batch() {
-    const uint64_t end_index =
-        options_.first_operation_index + (batch_index_ + 1) * options_.batch_row_count;
+    const uint64_t end_index = get_end_operation_index();
     if (end_index > kMaxOperationCount) {
       context_.stop_run({ErrorCode::kLimitExceeded,
                          fmt::format("the table has received {} operations: load a new one",
@@ -140,17 +135,30 @@ class Writer {
   EventGenerator generator_;
   uint64_t batch_index_;
   const size_t writer_count_;
+  const BatchObserver& observe_batch_;
   WriterRecord& record_;
 };
 
 }  // namespace
 
+size_t choose_writer_count(const WriteMixOptions& options, size_t tablet_count) {
+  if (options.writer_count != 0) return options.writer_count;
+  if (options.uses_sql) return kSqlWriterCount;
+  if (options.rows_per_second == 0) return get_generator_thread_count();
+  const uint64_t tablet_writes_per_second = options.rows_per_second *
+                                            std::min(options.batch_row_count, tablet_count) /
+                                            options.batch_row_count;
+  return 1 + std::max(options.rows_per_second / kRowsPerSecondPerWriter,
+                      tablet_writes_per_second / kTabletWritesPerSecondPerWriter);
+}
+
 std::vector<WriterRecord> run_writers(RunContext& context, const WriteMixOptions& options,
-                                      size_t tablet_count, TimeRange time_range) {
+                                      size_t tablet_count, TimeRange time_range,
+                                      const BatchObserver& observe_batch) {
   std::vector<WriterRecord> records(choose_writer_count(options, tablet_count));
   context.run_threads(records.size(), [&](size_t index) {
     Writer writer(context, options, time_range, index * options.part_count + options.part_index,
-                  records.size() * options.part_count, records[index]);
+                  records.size() * options.part_count, observe_batch, records[index]);
     return options.uses_sql ? writer.write_through_sql() : writer.write_natively();
   });
   return records;

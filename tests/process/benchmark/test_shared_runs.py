@@ -1,6 +1,8 @@
 """Runs of `nyala bench` that share a loaded table, in sequence or at the same time."""
 
+import fcntl
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -25,11 +27,9 @@ def run_traffic(cluster, *flags, check=True):
     return json.loads(cluster.run_command(*RUN, *flags, check=check).stdout)
 
 
-def end_run_early(cluster, signal_number):
+def end_run_early(cluster, signal_number, *flags):
     command = [BUILD_DIRECTORY / "bin/nyala", *RUN[:4], "--dir", cluster.directory, "--interval=1"]
-    with subprocess.Popen(
-        [*command, "--write-rate=0"], stderr=subprocess.PIPE, text=True
-    ) as process:
+    with subprocess.Popen([*command, *flags], stderr=subprocess.PIPE, text=True) as process:
         next(line for line in process.stderr if line.startswith("1 of "))
         process.send_signal(signal_number)
         process.stderr.read()
@@ -64,14 +64,24 @@ def test_each_run_is_checked_against_all_earlier_ones(cluster):
 
 
 def test_run_after_an_interrupted_run_is_checked(cluster):
-    end_run_early(cluster, signal.SIGINT)
+    end_run_early(cluster, signal.SIGINT, "--write-rate=0")
     assert run_traffic(cluster)["checks"]["compared_rows"] > 300_000
 
 
-def test_run_after_a_killed_run_cannot_be_checked(cluster):
-    end_run_early(cluster, signal.SIGKILL)
+def test_run_after_killed_runs_is_checked(cluster):
+    end_run_early(cluster, signal.SIGKILL, "--writers=3", "--churn=0.1")
+    end_run_early(cluster, signal.SIGKILL, "--via=sql", "--batch-rows=77")
+    assert run_traffic(cluster)["checks"]["compared_rows"] > 300_000
+
+
+def test_run_beside_another_cannot_be_checked(cluster):
+    state_directory = cluster.directory / "bench"
+    state_directory.mkdir(exist_ok=True)
+    descriptor = os.open(state_directory, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_EX)
     assert "pass --no-checks" in cluster.run_command(*RUN, check=False).stderr
     assert run_traffic(cluster, "--no-checks")["queries"]["all"]["count"] == 60
+    os.close(descriptor)
 
 
 def test_processes_share_the_queries(cluster):
