@@ -126,6 +126,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Scan coordinators and shared rounds](design/shared-rounds.md)
 - [Views that recover: wide margins and shared builds](design/shared-view-builds.md)
 - [The cost of a short request through the gateway](design/short-requests.md)
+- [One mechanism for a server that does not answer](design/silent-servers.md)
 - [The whole-cluster simulator and its checker](design/simulation.md)
 - [Leaving a lasting slow server](design/slow-servers.md)
 - [Small tables](design/small-tables.md)

@@ -26,7 +26,7 @@
 
 namespace nyala {
 
-class CircuitBreakerTable;
+class AvoidanceTable;
 struct ViewMetrics;
 
 /// See shared_client.h.
@@ -87,7 +87,7 @@ struct ClientOptions {
   std::function<uint64_t()> get_gateway_generation;
   /// If set, the clients of one machine that share this table learn of a slow or failed server from
   /// each other. It must outlive the client.
-  CircuitBreakerTable* avoidance_table = nullptr;
+  AvoidanceTable* avoidance_table = nullptr;
   /// A client talks only to the first cluster that answers it. If this is set, it holds the ID of
   /// that cluster, or 0, for all clients that share it.
   std::shared_ptr<std::atomic<uint64_t>> cluster_pin;

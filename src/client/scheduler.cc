@@ -24,13 +24,23 @@ void Scheduler::resume_time() {
   suspension_time_.reset();
 }
 
+void Scheduler::pass_input(MonotonicTime start_time, int pass_count, Task task) {
+  if (pass_count == 0) {
+    input_time_ = std::max(input_time_, start_time);
+    return task();
+  }
+  loop_.post_task(lifetime_.guard_callback([=, this, task = std::move(task)] mutable {
+    pass_input(start_time, pass_count - 1, std::move(task));
+  }));
+}
+
 void Scheduler::schedule_tick() {
-  if (tick_timer_ || tickers_.empty()) return;
+  if (tick_timer_ || is_tick_due_ || tickers_.empty()) return;
   tick_timer_ =
       loop_.start_timer(is_tick_requested_ ? kRequestedTickDelay : tick_interval_, [this] {
         tick_timer_ = {};
-        is_tick_requested_ = false;
-        run_tick();
+        is_tick_due_ = true;
+        run_after_input([this] { run_tick(); });
       });
 }
 
@@ -41,6 +51,7 @@ void Scheduler::request_tick() {
 }
 
 void Scheduler::run_tick() {
+  is_tick_due_ = is_tick_requested_ = false;
   const uint64_t last_id = last_ticker_id_;
   for (auto next = tickers_.begin(); next != tickers_.end() && next->first <= last_id;) {
     const uint64_t id = next->first;

@@ -38,12 +38,20 @@ class Scheduler {
   /// Advances the next tick, for a change that requests must follow at once. The changes of
   /// kRequestedTickDelay share it.
   void request_tick();
+  /// Runs `task` once the loop has handled the input that has arrived by now. On a busy loop,
+  /// timers overtake that input, and so cannot tell that a server has sent nothing.
+  void run_after_input(Task task) { pass_input(get_time(), kInputPassCount, std::move(task)); }
+  /// The input that arrived before this time has been handled. Each tick advances it.
+  MonotonicTime get_input_time() const { return input_time_; }
 
  private:
   friend class Ticker;
 
   static constexpr Duration kRequestedTickDelay = std::chrono::microseconds(250);
+  /// A posted task can precede the loop's poll of its sockets, and the next one their handlers.
+  static constexpr int kInputPassCount = 3;
 
+  void pass_input(MonotonicTime start_time, int pass_count, Task task);
   void schedule_tick();
   void run_tick();
   void record_latency(Duration latency);
@@ -55,8 +63,12 @@ class Scheduler {
   uint64_t last_ticker_id_ = 0;
   TimerId tick_timer_;
   bool is_tick_requested_ = false;
+  /// The tick waits for run_after_input, so ticks never starve the input.
+  bool is_tick_due_ = false;
+  MonotonicTime input_time_;
   bool has_adaptive_ticks_ = false;
   Duration tick_interval_ = kTickInterval;
+  Lifetime lifetime_;
 };
 
 /// A one-shot timer in the scheduler's time. Its task may destroy it.

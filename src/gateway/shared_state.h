@@ -6,7 +6,7 @@
 #include <chrono>
 #include <cstdint>
 
-#include "client/routing/server_circuit_breaker.h"
+#include "client/routing/avoidance_table.h"
 #include "client/view/view_metrics.h"
 #include "common/ids.h"
 #include "gateway/catalog/applied_commits.h"
@@ -108,7 +108,7 @@ struct SharedState {
   std::atomic<std::chrono::steady_clock::time_point> last_table_wait_time;
   /// Serializes the writers of the table cache.
   LWLock* table_cache_lock = nullptr;
-  CircuitBreakerTable avoidance_table;
+  AvoidanceTable avoidance_table;
   AdmissionState admission;
   StatementCounters statement_counters;
   /// GatewayMetrics resets the counts that it has taken over.

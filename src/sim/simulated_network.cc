@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kConnectTimeout = std::chrono::seconds(10);
 constexpr Duration kConnectRetryDelay = std::chrono::milliseconds(200);
+/// These two are for SimulationOptions::has_retransmission_backoff.
+constexpr Duration kInitialConnectBackoff = std::chrono::seconds(1);
+constexpr Duration kInitialRetransmissionBackoff = std::chrono::milliseconds(200);
 
 std::string get_host_name(const Address& address) { return address.substr(0, address.rfind(':')); }
 
@@ -177,7 +180,12 @@ void NetworkFabric::attempt_connect(const EndpointPointer& client, MonotonicTime
                                is_link_blocked(client->host_name, client->peer_host_name) ||
                                is_link_blocked(client->peer_host_name, client->host_name);
   if (is_unresponsive && scheduler_.get_time() < deadline) {
-    scheduler_.schedule_event(client->process, scheduler_.draw_delay(kConnectRetryDelay),
+    const Duration remaining = deadline - scheduler_.get_time();
+    const Duration delay =
+        scheduler_.get_options().has_retransmission_backoff
+            ? std::min(kConnectTimeout - remaining + kInitialConnectBackoff, remaining)
+            : scheduler_.draw_delay(kConnectRetryDelay);
+    scheduler_.schedule_event(client->process, delay,
                               [this, client, deadline] { attempt_connect(client, deadline); });
   } else if (is_unresponsive || !listeners_.contains(client->peer_address) ||
              !target.process->is_alive ||
@@ -274,6 +282,11 @@ NetworkFabric::EndpointPointer NetworkFabric::close_endpoint(const EndpointPoint
 void NetworkFabric::resume_deliveries() {
   for (const EndpointPointer& receiver : std::exchange(blocked_receivers_, {})) {
     receiver->is_delivering = false;
+    if (scheduler_.get_options().has_retransmission_backoff && !receiver->input.empty()) {
+      MonotonicTime& time = receiver->input.front().arrival_time;
+      for (Duration delay = kInitialRetransmissionBackoff; time < scheduler_.get_time(); delay *= 2)
+        time += delay;
+    }
     schedule_delivery(receiver);
   }
 }

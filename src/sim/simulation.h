@@ -24,6 +24,9 @@ struct SimulationOptions {
   /// Fills ProcessUsage::cpu_time, for measurements. It is off because it costs two system calls
   /// per task: see journal/design/600-servers.md.
   bool measures_cpu_time = false;
+  /// If true, a blocked link's frames and connection attempts are repeated at doubling intervals,
+  /// as TCP does. Otherwise they pass soon after the link is unblocked.
+  bool has_retransmission_backoff = false;
 };
 
 /// What a process has used since its start, or since the last take_usage.

@@ -306,7 +306,6 @@ QueryAttempt::Status QueryAttempt::check_servers() {
     RemoteServer& server = replicas_.get_server(index);
     context_.servers.check_server(server);
     if (context_.servers.get_idle_duration(server) < settings_.stall_timeout) continue;
-    context_.servers.record_hedge(server);
     return make_failure(
         {ErrorCode::kTimedOut, fmt::format("server {} does not respond", server.address)}, &server);
   }

@@ -12,19 +12,12 @@ using namespace std::chrono_literals;
 
 /// Confirmations and leases take a round trip, so a leader that needs longer has lost its majority.
 constexpr Duration kLeaderCallTimeout = 2s;
-/// A call is slow once it has taken this multiple of the median latency, and this much more than
-/// it. See journal/design/early-hedging.md.
-constexpr int kSlowCallFactor = 3;
-constexpr Duration kMinSlowCallExcess = 15ms;
-/// The same for FanOutOptions::has_small_calls, until there is a median.
-constexpr Duration kSlowSmallCallLatency = 250ms;
 /// One reissued call becomes a call to each of the server's peers, and an aggregate's response is
-/// about as large for a few tablets as for many. When responses are large, many late calls mean
-/// that the client's own link is saturated, and reissuing them all would keep it so. See
-/// journal/results/separate-machines.md.
+/// about as large for a few tablets as for many. When responses are large, silence can mean that
+/// the client's own link is saturated, which more calls would prolong. So they wait for the
+/// followers' verdict, which is a new leader, or for kLongIdleDuration. See
+/// journal/design/silent-servers.md.
 constexpr size_t kLargeResponseBytes = 16 << 10;
-constexpr size_t kMaxLargeReissueCount = 2;
-/// After this silence a server's calls are reissued whatever their size.
 constexpr Duration kLongIdleDuration = 5s;
 /// An older call has done more work than a short stall costs. It waits until its server is
 /// unresponsive.
@@ -38,8 +31,7 @@ FanOut::FanOut(Context& context, TabletSet tablets, FanOutOptions options)
       options_(options),
       progress_(tablets_.tablets.size()),
       unserved_count_(progress_.size()),
-      retry_timer_(context.scheduler),
-      hedge_timer_(context.scheduler) {}
+      retry_timer_(context.scheduler) {}
 
 void FanOut::start_calls(Callback<void> on_done) {
   on_done_ = std::move(on_done);
@@ -48,14 +40,13 @@ void FanOut::start_calls(Callback<void> on_done) {
         lifetime_.guard_callback([this] { finish_fan_out({}); }));
   }
   start_time_ = context_.scheduler.get_time();
-  context_.servers.extend_hedge_budget();
   ticker_.emplace(context_.scheduler, [this] { check_calls(); });
   std::vector<uint32_t> positions(progress_.size());
   std::iota(positions.begin(), positions.end(), 0);
   send_calls(positions);
 }
 
-RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* excluded) {
+RemoteServer& FanOut::choose_server(uint32_t position) {
   const RemoteTablet& tablet = *tablets_.tablets[position];
   if (options_.routing == Routing::kFixedServer) return *options_.fixed_server;
   if (options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce) {
@@ -74,7 +65,7 @@ RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* exclu
     const bool is_skipped = attempt_count < replica_count
                                 ? context_.servers.is_avoided(candidate)
                                 : context_.servers.is_unresponsive(candidate);
-    if (&candidate != excluded && !is_skipped && !context_.router.is_bypassed(tablet, candidate)) {
+    if (!is_skipped && !context_.router.is_bypassed(tablet, candidate)) {
       return candidate;
     }
   }
@@ -82,8 +73,7 @@ RemoteServer& FanOut::choose_server(uint32_t position, const RemoteServer* exclu
   return context_.router.is_bypassed(tablet, first) ? *tablet.leader : first;
 }
 
-void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded,
-                        uint32_t original_call_id) {
+void FanOut::send_calls(std::span<const uint32_t> positions) {
   const MonotonicTime now = context_.scheduler.get_time();
   const uint32_t first_call_id = last_call_id_ + 1;
   absl::InlinedVector<std::pair<uint32_t, Call*>, 64> calls_by_server(
@@ -94,19 +84,16 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
     RemoteTablet& tablet = *tablets_.tablets[position];
     // A slow server has probably lost the leadership, and would take long to say so.
     if (options_.routing == Routing::kLeader && progress.attempt_count == 0 &&
-        tablet.leader->circuit_breaker->is_reported_slow()) {
+        context_.servers.get_condition(*tablet.leader) != ServerCondition::kNormal) {
       context_.router.handle_failure(tablet, *tablet.leader, {.error = {ErrorCode::kNotLeader}},
                                      0s);
     }
-    RemoteServer& server = choose_server(position, excluded);
+    RemoteServer& server = choose_server(position);
     auto& [call_id, call] = calls_by_server[server.index];
     if (call == nullptr) {
       call_id = ++last_call_id_;
       call =
-          &calls_
-               .emplace_hint(
-                   calls_.end(), call_id,
-                   Call{.server = &server, .start_time = now, .original_call_id = original_call_id})
+          &calls_.emplace_hint(calls_.end(), call_id, Call{.server = &server, .start_time = now})
                ->second;
       call->positions.reserve(std::min<size_t>(positions.size(), 64));
     }
@@ -124,40 +111,13 @@ void FanOut::send_calls(std::span<const uint32_t> positions, const RemoteServer*
     call.rpc_id = context_.servers.send_call(
         *call.server, options_.method, encode_request(call.positions, timeout),
         lifetime_.guard_callback([this, call_id = entry->first](const Result<SharedBytes>& bytes) {
-          receive_response(call_id, bytes);
+          finish_call(call_id, bytes);
         }));
   }
 }
 
-void FanOut::receive_response(uint32_t call_id, const Result<SharedBytes>& response) {
+void FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) {
   if (!on_done_) return;
-  Call& call = calls_.at(call_id);
-  const uint32_t original_call_id = call.original_call_id;
-  if (original_call_id == 0) {
-    if (finish_call(call_id, response) && reissue_count_ != 0) release_hedges(call_id);
-    return;
-  }
-  call.buffered_response = response;
-  const bool awaits_other_hedge = std::ranges::any_of(calls_, [&](const auto& entry) {
-    return entry.second.original_call_id == original_call_id && !entry.second.buffered_response;
-  });
-  if (awaits_other_hedge) return;
-  context_.servers.record_slowness(*calls_.at(original_call_id).server);
-  release_hedges(original_call_id);
-}
-
-bool FanOut::release_hedges(uint32_t original_call_id) {
-  std::vector<std::pair<uint32_t, Result<SharedBytes>>> responses;
-  for (auto& [call_id, call] : calls_) {
-    if (call.original_call_id != original_call_id) continue;
-    call.original_call_id = 0;
-    if (call.buffered_response) responses.emplace_back(call_id, *std::move(call.buffered_response));
-  }
-  return std::ranges::all_of(
-      responses, [&](const auto& entry) { return finish_call(entry.first, entry.second); });
-}
-
-bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) {
   const Call call = std::move(calls_.extract(call_id).mapped());
   if (response && response->get_size() >= kLargeResponseBytes) has_large_response_ = true;
   current_call_ = &call;
@@ -176,29 +136,14 @@ bool FanOut::finish_call(uint32_t call_id, const Result<SharedBytes>& response) 
     context_.timestamps.forget_voters();
   }
   if (!failures && unserved_count_ != previous_unserved_count) {
-    finish_fan_out(std::unexpected(failures.error()));
-    return false;
+    return finish_fan_out(std::unexpected(failures.error()));
   }
   // The leader has fetched a timestamp for this read.
   if (unserved_count_ != previous_unserved_count && options_.routing == Routing::kLeaderOnce) {
     context_.servers.record_confirmed_call(call.call_number);
   }
-  // The event loop can answer a small call while the scan threads are slow.
-  if (unserved_count_ != previous_unserved_count && options_.method == kScanMethod &&
-      !options_.has_small_calls && !is_call_slow(call, context_.scheduler.get_time())) {
-    call.server->circuit_breaker->record_timely_scan(
-        context_.scheduler.get_loop().get_monotonic_time());
-  }
   Result<void> result = account_for_tablets(call_id, call, failures);
-  if (!result || unserved_count_ == 0) {
-    finish_fan_out(std::move(result));
-    return false;
-  }
-  if (!median_latency_ && unserved_count_ * 2 <= progress_.size()) {
-    median_latency_ = context_.scheduler.get_time() - start_time_;
-    hedge_timer_.start_timer(get_slow_latency() - *median_latency_, [this] { check_calls(); });
-  }
-  return true;
+  if (!result || unserved_count_ == 0) finish_fan_out(std::move(result));
 }
 
 Result<void> FanOut::account_for_tablets(uint32_t call_id, const Call& call,
@@ -215,7 +160,7 @@ Result<void> FanOut::account_for_tablets(uint32_t call_id, const Call& call,
   }
   for (const uint32_t position : call.positions) {
     if (!is_awaited(position)) continue;
-    // Without an error, the response overlapped that of a hedged call and was discarded.
+    // Without an error, the response overlapped that of a reissued call and was discarded.
     const Error cause =
         failures ? Error{ErrorCode::kReplicaLagging, "the response did not cover the tablet"}
                  : failures.error();
@@ -286,7 +231,7 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
 }
 
 void FanOut::follow_split(uint32_t position) {
-  // A late response for this tablet is then discarded, like one that a hedged call has overtaken.
+  // A late response for this tablet is then discarded, like one that a reissued call has overtaken.
   progress_[position].is_served = true;
   --unserved_count_;
   const RemoteTablet& tablet = *tablets_.tablets[position];
@@ -317,128 +262,84 @@ void FanOut::schedule_retry(uint32_t position, Duration delay) {
   });
 }
 
-Result<void> FanOut::leave_silent_servers() {
-  if (options_.routing == Routing::kFixedServer || has_large_response_) return {};
+void FanOut::check_calls() {
   const MonotonicTime now = context_.scheduler.get_time();
   std::vector<uint32_t> positions;
   for (const auto& [call_id, call] : calls_) {
-    if (now - call.start_time > kMaxAbandonedCallAge || !context_.servers.is_silent(*call.server)) {
-      continue;
-    }
-    for (const uint32_t position : call.positions) {
-      TabletProgress& progress = progress_[position];
-      const RemoteTablet& tablet = *tablets_.tablets[position];
-      if (progress.is_served || progress.call_id != call_id ||
-          !context_.router.is_bypassed(tablet, *call.server)) {
-        continue;
-      }
-      if (options_.routing == Routing::kLeaderOnce) {
-        context_.statistics.hedged_tablet_count += call.positions.size();
-        return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} no longer leads tablet {}",
-                          call.server->address, tablet.id);
-      }
-      if (has_pending_call(*tablet.leader, position)) continue;
-      // The next attempt starts at the leader.
-      progress.attempt_count = 0;
-      positions.push_back(position);
-    }
+    RemoteServer& server = *call.server;
+    if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
+    if (!context_.servers.is_silent(server) && !context_.servers.is_unresponsive(server)) continue;
+    if (Result<void> result = check_call(call_id, call, now, positions); !result)
+      return finish_fan_out(std::move(result));
   }
+  if (positions.empty()) return;
   context_.statistics.hedged_tablet_count += positions.size();
   std::ranges::sort(positions);
-  if (!positions.empty()) send_calls(positions);
-  return {};
+  send_calls(positions);
 }
 
-void FanOut::check_calls() {
-  if (Result<void> result = leave_silent_servers(); !result) {
-    return finish_fan_out(std::move(result));
-  }
-  const MonotonicTime now = context_.scheduler.get_time();
-  const Duration min_latency = median_latency_
-                                   ? std::min(get_slow_latency(), ServerPool::kCheckDelay)
-                                   : ServerPool::kCheckDelay;
-  uint32_t stalled_race_id = 0;
-  for (const auto& [call_id, call] : calls_) {  // Calls added meanwhile are too young to matter.
-    if (now - call.start_time < min_latency) break;
-    if (call.buffered_response) continue;
-    if (Result<void> result = check_call(call_id, call, now); !result) {
-      return finish_fan_out(std::move(result));
-    }
-    if (call.original_call_id != 0 &&
-        (context_.servers.is_unresponsive(*call.server) ||
-         context_.servers.is_unresponsive(*calls_.at(call.original_call_id).server))) {
-      stalled_race_id = call.original_call_id;
-    }
-  }
-  if (stalled_race_id != 0) release_hedges(stalled_race_id);
-}
-
-Duration FanOut::get_slow_latency() const {
-  return std::max(*median_latency_ * kSlowCallFactor, *median_latency_ + kMinSlowCallExcess);
-}
-
-bool FanOut::is_call_slow(const Call& call, MonotonicTime now) const {
-  // Under overload, a hedge is work beyond the limit.
-  if (options_.routing == Routing::kLeader || context_.admission.is_limiting()) return false;
-  const Duration latency = now - call.start_time;
-  return median_latency_ ? latency >= get_slow_latency()
-                         : options_.has_small_calls && latency > kSlowSmallCallLatency;
-}
-
-Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTime now) {
-  RemoteServer& server = *call.server;
-  if (now - call.start_time >= ServerPool::kCheckDelay) context_.servers.check_server(server);
+Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTime now,
+                                std::vector<uint32_t>& reissued_positions) {
+  const RemoteServer& server = *call.server;
   const bool is_unresponsive = context_.servers.is_unresponsive(server);
-  // The followers of a silent leader would only wait for it.
-  if (!is_unresponsive && !(is_call_slow(call, now) && context_.servers.has_hedge_budget() &&
-                            !context_.servers.is_silent(server))) {
-    return {};
-  }
-  if (options_.routing == Routing::kLeaderOnce) {
-    context_.servers.record_hedge(server);
-    context_.servers.record_slowness(server);
-    context_.statistics.hedged_tablet_count += call.positions.size();
-    return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} is slow", server.address);
-  }
-
-  const bool may_reissue = !has_large_response_ || reissue_count_ < kMaxLargeReissueCount ||
-                           context_.servers.get_idle_duration(server) >= kLongIdleDuration;
-  std::vector<uint32_t> reissued_positions;
   for (const uint32_t position : call.positions) {
     TabletProgress& progress = progress_[position];
     if (progress.is_served || progress.call_id != call_id) continue;
     RemoteTablet& tablet = *tablets_.tablets[position];
-    const bool is_call_overdue =
-        now - progress.first_failure_time.value_or(call.start_time) >= options_.retry_timeout &&
-        context_.servers.get_idle_duration(server) * 2 >= options_.retry_timeout;
-    // Silent replicas take the tablet from each other in turn, so its latest call never fails.
-    const auto is_silent = [&](const RemoteServer* replica) {
-      return now - std::max(replica->last_response_time, start_time_) >= options_.retry_timeout;
-    };
-    if (is_unresponsive && (is_call_overdue || (is_silent(&server) &&
-                                                std::ranges::all_of(tablet.replicas, is_silent)))) {
+    if (is_unresponsive && tablet.leader == &server) context_.router.probe_leader(tablet);
+    const bool leaves_server = should_leave_server(tablet, call, now);
+    if (leaves_server && options_.routing == Routing::kLeaderOnce) {
+      context_.statistics.hedged_tablet_count += call.positions.size();
+      return make_error(ErrorCode::kSnapshotNotConfirmed, "server {} is silent", server.address);
+    }
+    if (is_unresponsive && has_timed_out(position, call, now)) {
       return make_error(ErrorCode::kTimedOut,
                         "tablet {} is unavailable: server {} does not respond", tablet.id,
                         server.address);
     }
-    if (is_unresponsive && tablet.leader == &server) context_.router.probe_leader(tablet);
-    if (!may_reissue) continue;
-    // A tablet that is slow on a second replica too has more work, which a third would not change.
-    if (!is_unresponsive && std::exchange(progress.is_hedged, true)) continue;
-    const RemoteServer& alternative = choose_server(position, &server);
+    if (!leaves_server) continue;
+    // The next attempt starts at a new leader.
+    const uint32_t attempt_count = progress.attempt_count;
+    if (tablet.leader != &server) progress.attempt_count = 0;
+    const RemoteServer& alternative = choose_server(position);
     // Overloaded servers are unresponsive in turns, and would otherwise get the same tablet many
     // times.
-    if (!context_.servers.is_unresponsive(alternative) &&
-        !has_pending_call(alternative, position)) {
-      reissued_positions.push_back(position);
+    if (&alternative == &server || context_.servers.is_unresponsive(alternative) ||
+        (progress.is_reissued && has_pending_call(alternative, position))) {
+      progress.attempt_count = attempt_count;
+      continue;
     }
+    progress.is_reissued = true;
+    reissued_positions.push_back(position);
   }
-  if (reissued_positions.empty()) return {};
-  context_.servers.record_hedge(server);
-  ++reissue_count_;
-  context_.statistics.hedged_tablet_count += reissued_positions.size();
-  send_calls(reissued_positions, &server, is_unresponsive ? 0 : call_id);
   return {};
+}
+
+bool FanOut::should_leave_server(const RemoteTablet& tablet, const Call& call,
+                                 MonotonicTime now) const {
+  const Duration idle_duration = context_.servers.get_idle_duration(*call.server);
+  const bool has_other_leader = tablet.leader != call.server;
+  if (has_large_response_ && idle_duration < kLongIdleDuration &&
+      (!has_other_leader || options_.routing == Routing::kFollowerFirst)) {
+    return false;
+  }
+  // The followers of a silent leader would only wait for it, unless the snapshot is old.
+  return context_.servers.is_unresponsive(*call.server) ||
+         (has_other_leader && now - call.start_time <= kMaxAbandonedCallAge);
+}
+
+bool FanOut::has_timed_out(uint32_t position, const Call& call, MonotonicTime now) const {
+  const Duration timeout = options_.retry_timeout;
+  if (now - progress_[position].first_failure_time.value_or(call.start_time) >= timeout &&
+      context_.servers.get_idle_duration(*call.server) * 2 >= timeout) {
+    return true;
+  }
+  // Silent replicas take the tablet from each other in turn, so its latest call never fails.
+  const auto is_silent = [&](const RemoteServer* replica) {
+    return now - std::max(replica->last_response_time, start_time_) >= timeout;
+  };
+  return is_silent(call.server) &&
+         std::ranges::all_of(tablets_.tablets[position]->replicas, is_silent);
 }
 
 bool FanOut::has_pending_call(const RemoteServer& server, uint32_t position) const {
@@ -505,7 +406,6 @@ void FanOut::finish_fan_out(Result<void> result) {
   cancel_calls();
   ticker_.reset();
   retry_timer_.cancel_timer();
-  hedge_timer_.cancel_timer();
   std::exchange(on_done_, nullptr)(std::move(result));
 }
 

@@ -22,7 +22,7 @@ enum class Routing : uint8_t {
   kLeader,
   /// One attempt at each presumed leader. Any transient failure gives kSnapshotNotConfirmed.
   kLeaderOnce,
-  /// Any replica. A dead or slow server's tablets are reissued to others.
+  /// Any replica. A silent or stalled server's tablets are reissued to others.
   kLeaderFirst,
   kFollowerFirst,
   /// Only FanOutOptions::fixed_server.
@@ -52,9 +52,6 @@ struct FanOutOptions {
   uint32_t schema_version = 0;
   /// The timestamp that the request names, if any.
   Timestamp snapshot;
-  /// A call does little work, whatever the size of the table. It can then be recognized as slow
-  /// without other calls to compare it with.
-  bool has_small_calls = false;
   /// If not zero, no caller waits for the result, so retries back off exponentially to this delay.
   Duration max_background_delay{};
   /// A decrease of TabletError::retry_delay shows progress, and restarts the backoff.
@@ -111,7 +108,7 @@ class FanOut {
     uint32_t attempt_count = 0;
     uint32_t too_old_count = 0;
     bool is_served = false;
-    bool is_hedged = false;
+    bool is_reissued = false;
     std::optional<MonotonicTime> first_failure_time;
     /// These two are for FanOutOptions::waits_in_queue.
     Duration last_retry_delay = Duration::max();
@@ -125,33 +122,24 @@ class FanOut {
     RpcCallId rpc_id;
     /// See ServerPool::record_confirmed_call.
     uint64_t call_number = 0;
-    /// If not zero, this call races that one, which is slow, together with its other hedges.
-    uint32_t original_call_id = 0;
-    /// A partial result counts whole or not at all, so one hedge's response would void the original
-    /// call's. It waits here until the race is decided.
-    std::optional<Result<SharedBytes>> buffered_response;
   };
 
-  RemoteServer& choose_server(uint32_t position, const RemoteServer* excluded);
-  void send_calls(std::span<const uint32_t> positions, const RemoteServer* excluded = nullptr,
-                  uint32_t original_call_id = 0);
-  void receive_response(uint32_t call_id, const Result<SharedBytes>& response);
-  /// Ends the race with `original_call_id`, and handles the held responses. This and finish_call
-  /// return false if the fan-out has finished, and may have been destroyed.
-  bool release_hedges(uint32_t original_call_id);
-  bool finish_call(uint32_t call_id, const Result<SharedBytes>& response);
+  RemoteServer& choose_server(uint32_t position);
+  void send_calls(std::span<const uint32_t> positions);
+  void finish_call(uint32_t call_id, const Result<SharedBytes>& response);
   Result<void> account_for_tablets(uint32_t call_id, const Call& call,
                                    const Result<std::vector<TabletError>>& failures);
   Result<void> handle_failure(uint32_t position, const Call& call, const TabletError& failure);
   void schedule_retry(uint32_t position, Duration delay);
   void follow_split(uint32_t position);
-  /// Reissues the tablets whose calls wait for a silent server that does not lead them.
-  Result<void> leave_silent_servers();
+  /// Reissues the tablets whose calls wait for a silent server. The original calls continue.
   void check_calls();
-  /// Requires median_latency_.
-  Duration get_slow_latency() const;
-  bool is_call_slow(const Call& call, MonotonicTime now) const;
-  Result<void> check_call(uint32_t call_id, const Call& call, MonotonicTime now);
+  /// Requires a silent or unresponsive server. Adds the positions that another should get.
+  Result<void> check_call(uint32_t call_id, const Call& call, MonotonicTime now,
+                          std::vector<uint32_t>& reissued_positions);
+  /// True if the tablet should not wait for `call`, whose server is silent or unresponsive.
+  bool should_leave_server(const RemoteTablet& tablet, const Call& call, MonotonicTime now) const;
+  bool has_timed_out(uint32_t position, const Call& call, MonotonicTime now) const;
   bool has_pending_call(const RemoteServer& server, uint32_t position) const;
   void cancel_calls();
   void finish_fan_out(Result<void> result);
@@ -172,14 +160,9 @@ class FanOut {
   absl::flat_hash_map<TabletId, uint32_t> current_positions_;
 
   MonotonicTime start_time_;
-  /// The time that it took to serve half of the tablets, which defines a slow call.
-  std::optional<Duration> median_latency_;
-  /// Calls whose tablets were sent to other replicas because the server was slow or unresponsive.
-  size_t reissue_count_ = 0;
   bool has_large_response_ = false;
   std::vector<uint32_t> retry_positions_;
   Timer retry_timer_;
-  Timer hedge_timer_;
   std::optional<Ticker> ticker_;
   Callback<void> on_done_;
   Lifetime lifetime_;

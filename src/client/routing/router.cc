@@ -370,7 +370,7 @@ void Router::handle_failure(RemoteTablet& tablet, RemoteServer& server, const Ta
   // With kNotFound, the hint is only a former peer.
   if (code != ErrorCode::kNotFound && !failure.leader_address.empty() &&
       failure.leader_address != server.address) {
-    return set_leader(tablet, servers_.get_server(failure.leader_address));
+    return follow_hint(tablet, servers_.get_server(failure.leader_address));
   }
   const bool may_still_lead = code == ErrorCode::kResourceExhausted ||
                               code == ErrorCode::kDiskFull || code == ErrorCode::kTimedOut ||
@@ -394,6 +394,11 @@ void Router::observe_leader(RemoteTablet& tablet, const Address& leader_address)
   if (!std::ranges::contains(tablet.replicas, &leader)) {
     refresh_table(*tablet.table, kFailureRefreshInterval);
   }
+  follow_hint(tablet, leader);
+}
+
+void Router::follow_hint(RemoteTablet& tablet, RemoteServer& leader) {
+  if (tablet.leader != &leader) servers_.renew_silent_connection(leader);
   set_leader(tablet, leader);
 }
 

@@ -184,6 +184,7 @@ class Router {
   void poll_table(const pb::GetTableRequest& request, Duration timeout,
                   MonotonicTime range_drop_deadline, Callback<TableHandle> on_result);
   void install_routes(RemoteTable& remote_table, TableHandle table);
+  void follow_hint(RemoteTablet& tablet, RemoteServer& leader);
   void rotate_leader(RemoteTablet& tablet);
   /// Probes every known server, if the masters do not answer. Rate-limited and batched.
   void search_tablet(RemoteTablet& tablet);

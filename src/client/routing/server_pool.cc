@@ -21,7 +21,7 @@ constexpr Duration kMaxIdleDuration = 10s;
 constexpr Duration kStallDuration = 1s;
 constexpr Duration kConditionPollInterval = 250ms;
 constexpr Duration kMaxRecentResponseAge = 3ms;
-constexpr size_t kServersPerAvoidedServer = 3;
+constexpr Duration kMinRenewedConnectionSilence = 1s;
 
 bool is_read_method(RpcMethod method) {
   return method == kLatestSnapshotMethod || method == kScanMethod || method == kScanBatchMethod ||
@@ -31,12 +31,15 @@ bool is_read_method(RpcMethod method) {
 }  // namespace
 
 ServerPool::ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
-                       CircuitBreakerTable* avoidance_table)
+                       AvoidanceTable* avoidance_table)
     : version_gate_(environment.get_version_gate()),
       scheduler_(scheduler),
       clock_(clock),
-      circuit_breaker_table_(avoidance_table),
+      avoidance_table_(avoidance_table),
       shared_client_(kSharedClientAddress, SIZE_MAX, scheduler),
+      silence_detector_(
+          scheduler, [this](size_t index) { send_ping(servers_[index]); },
+          [this](size_t index) { handle_silence(servers_[index]); }),
       rpc_client_(environment) {
   servers_by_address_[shared_client_.address] = &shared_client_;
   rpc_client_.set_disconnect_callback(
@@ -57,9 +60,8 @@ RemoteServer& ServerPool::get_server(const Address& address) {
   RemoteServer*& server = servers_by_address_[address];
   if (server != nullptr) return *server;
   server = &servers_.emplace_back(address, servers_.size(), scheduler_);
-  if (auto* shared =
-          circuit_breaker_table_ ? circuit_breaker_table_->find_or_add_server(address) : nullptr) {
-    server->circuit_breaker = shared;
+  if (auto* shared = avoidance_table_ ? avoidance_table_->find_or_add_server(address) : nullptr) {
+    server->avoidance = shared;
   }
   return *server;
 }
@@ -81,15 +83,12 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
                                 RpcCallback on_response) {
   call_count_ += method != kPingMethod;
   const RpcFence fence = make_fence(method);
-  if (is_read_method(method)) {
-    server.has_received_read = true;
-    poll_conditions();
-  }
+  server.needs_poll |= is_read_method(method);
+  if (method != kPingMethod) poll_conditions();
   std::unique_ptr<SilenceDetector::TrackedCall> tracked_call;
-  if (silence_detector_ && &server != &shared_client_ &&
-      version_gate_.is_feature_enabled(kTakeoverFeature)) {
+  if (&server != &shared_client_) {
     tracked_call =
-        std::make_unique<SilenceDetector::TrackedCall>(*silence_detector_, server.index, method);
+        std::make_unique<SilenceDetector::TrackedCall>(silence_detector_, server.index, method);
   }
   std::string attributed_request;
   // The ReadSettings of a scan have its origin.
@@ -120,10 +119,10 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
           check_denial_();
         }
         if (response) {
-          server.last_response_time = scheduler_.get_time();
+          record_response(server);
           is_denied_by_masters_ = false;
         } else if (is_transient(response.error().code)) {
-          server.circuit_breaker->record_failure(scheduler_.get_loop().get_monotonic_time());
+          server.avoidance->set_cause(AvoidanceCause::kUnreachable);
         } else if (response.error().code == ErrorCode::kStaleCatalog && get_generation_ &&
                    get_generation_() != fence.generation) {
           response.error().code = ErrorCode::kUnavailable;  // The next attempt has a later one.
@@ -139,16 +138,21 @@ RpcCallId ServerPool::forward_call(RemoteServer& server, RpcMethod method, std::
   return rpc_client_.send_call(
       server.address, method, request, kMaxCallDuration,
       [this, &server, on_response = std::move(on_response)](Result<SharedBytes> response) mutable {
-        if (response) server.last_response_time = scheduler_.get_time();
+        if (response) record_response(server);
         on_response(std::move(response));
       },
       fence);
 }
 
-void ServerPool::set_silence_handler(std::function<void(RemoteServer&)> on_silence) {
-  silence_detector_.emplace(
-      scheduler_, [this](size_t index) { send_ping(servers_[index]); },
-      [this, on_silence = std::move(on_silence)](size_t index) { on_silence(servers_[index]); });
+void ServerPool::record_response(RemoteServer& server) {
+  server.last_response_time = scheduler_.get_time();
+  if (server.avoidance->get_cause() == AvoidanceCause::kUnreachable)
+    server.avoidance->set_cause(AvoidanceCause::kNone);
+}
+
+void ServerPool::handle_silence(RemoteServer& server) {
+  if (is_unresponsive(server)) server.avoidance->set_cause(AvoidanceCause::kUnreachable);
+  if (on_silence_ && version_gate_.is_feature_enabled(kTakeoverFeature)) on_silence_(server);
 }
 
 bool ServerPool::has_recent_response(const RemoteServer& server) const {
@@ -161,9 +165,8 @@ void ServerPool::poll_conditions() {
   if (now - *last_poll_time_ < kConditionPollInterval) return;
   last_poll_time_ = now;
   for (RemoteServer& server : servers_) {
-    ServerCircuitBreaker& breaker = *server.circuit_breaker;
-    if ((std::exchange(server.has_received_read, false) || breaker.is_reported_slow()) &&
-        breaker.claim_poll(now, kConditionPollInterval)) {
+    if (std::exchange(server.needs_poll, false) &&
+        server.avoidance->claim_poll(now, kConditionPollInterval)) {
       send_ping(server);
     }
   }
@@ -183,7 +186,10 @@ void ServerPool::send_ping(RemoteServer& server) {
     server.ping_timer.cancel_timer();
     server.ping_end_time = scheduler_.get_time();
     server.is_stalled = condition == ServerCondition::kStalled;
-    server.circuit_breaker->set_reported_slow(condition != ServerCondition::kNormal);
+    if (!response) return;
+    server.avoidance->set_cause(condition == ServerCondition::kNormal
+                                    ? AvoidanceCause::kNone
+                                    : AvoidanceCause::kReportedSlow);
   });
 }
 
@@ -191,24 +197,24 @@ ServerCondition ServerPool::get_condition(const RemoteServer& server) const {
   if (server.is_stalled && scheduler_.get_time() - server.ping_end_time < kStallDuration) {
     return ServerCondition::kStalled;
   }
-  return server.circuit_breaker->is_reported_slow() ? ServerCondition::kSlow
-                                                    : ServerCondition::kNormal;
+  return server.avoidance->get_cause() == AvoidanceCause::kReportedSlow ? ServerCondition::kSlow
+                                                                        : ServerCondition::kNormal;
 }
 
 void ServerPool::enforce_idle_limit(RemoteServer& server) {
-  const Duration remaining = kMaxIdleDuration - get_silence_duration(server);
+  const Duration remaining = kMaxIdleDuration - get_silence_duration(server, scheduler_.get_time());
   if (remaining <= 0s) return rpc_client_.close_connection(server.address);
   server.ping_timer.start_timer(remaining, [this, &server] { enforce_idle_limit(server); });
 }
 
 Duration ServerPool::get_idle_duration(const RemoteServer& server) const {
-  return std::max(get_silence_duration(server),
+  return std::max(get_silence_duration(server, scheduler_.get_input_time()),
                   get_condition(server) == ServerCondition::kStalled ? kStallDuration : 0s);
 }
 
-Duration ServerPool::get_silence_duration(const RemoteServer& server) const {
+Duration ServerPool::get_silence_duration(const RemoteServer& server, MonotonicTime now) {
   if (!server.ping_time) return {};
-  return scheduler_.get_time() - std::max(*server.ping_time, server.last_response_time);
+  return now - std::max(*server.ping_time, server.last_response_time);
 }
 
 bool ServerPool::is_unresponsive(const RemoteServer& server) const {
@@ -216,33 +222,23 @@ bool ServerPool::is_unresponsive(const RemoteServer& server) const {
 }
 
 bool ServerPool::may_have_lost_leaderships(const RemoteServer& server) const {
-  return is_unresponsive(server) || (server.ping_time && scheduler_.get_time() - *server.ping_time >
-                                                             kUnresponsiveIdleDuration);
+  return is_unresponsive(server) ||
+         (server.ping_time &&
+          scheduler_.get_input_time() - *server.ping_time > kUnresponsiveIdleDuration);
 }
 
-void ServerPool::record_hedge(RemoteServer& server) {
-  if (is_unresponsive(server)) {
-    server.circuit_breaker->record_failure(scheduler_.get_loop().get_monotonic_time());
-  } else {
-    hedge_debt_ += kFanOutsPerHedge;
-  }
-}
-
-void ServerPool::record_slowness(RemoteServer& server) {
-  // Otherwise the remaining servers would get its load, and be avoided in turn.
-  const size_t avoided_count = std::ranges::count_if(
-      servers_, [&](const RemoteServer& other) { return &other != &server && is_avoided(other); });
-  if (avoided_count >= std::max<size_t>(1, servers_.size() / kServersPerAvoidedServer)) return;
-  server.circuit_breaker->record_slowness(scheduler_.get_loop().get_monotonic_time());
+void ServerPool::renew_silent_connection(RemoteServer& server) {
+  if (get_silence_duration(server, scheduler_.get_input_time()) < kMinRenewedConnectionSilence)
+    return;
+  rpc_client_.close_connection(server.address);
+  // The failure of the ping is only posted, and other tablets may name the server before it runs.
+  server.ping_time = scheduler_.get_time();
 }
 
 bool ServerPool::is_avoided(const RemoteServer& server) const {
-  if (server.circuit_breaker->may_be_avoided()) {
-    const MonotonicTime now = scheduler_.get_loop().get_monotonic_time();
-    if (server.circuit_breaker->is_avoided(now)) return true;
-    server.circuit_breaker->expire_circuit_breaker(now);
-  }
-  return server.circuit_breaker->is_reported_slow() || is_unresponsive(server);
+  if (server.avoidance->get_cause() == AvoidanceCause::kNone) return is_unresponsive(server);
+  server.needs_poll = true;
+  return true;
 }
 
 std::vector<Address> ServerPool::list_healthy_addresses() const {

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string_view>
 
-#include "client/routing/server_circuit_breaker.h"
+#include "client/routing/avoidance_table.h"
 #include "client/routing/silence_detector.h"
 #include "client/scheduler.h"
 #include "client/snapshot/cluster_clock.h"
@@ -34,13 +34,12 @@ struct RemoteServer {
   /// The end of the last ping, and whether its response was ServerCondition::kStalled.
   MonotonicTime ping_end_time;
   bool is_stalled = false;
-  /// Since the last poll of the servers' conditions.
-  bool has_received_read = false;
+  /// Since the last poll, it has received a read or has been avoided.
+  mutable bool needs_poll = false;
   uint64_t disconnect_count = 0;
-  /// In the loop's time, which unlike the scheduler's goes on while the application is idle.
-  ServerCircuitBreaker private_circuit_breaker;
-  /// Points into the CircuitBreakerTable instead, if there is one.
-  ServerCircuitBreaker* circuit_breaker = &private_circuit_breaker;
+  ServerAvoidance private_avoidance;
+  /// Points into the AvoidanceTable instead, if there is one.
+  ServerAvoidance* avoidance = &private_avoidance;
 };
 
 /// Calls have no timeout of their own: a slow server may take as long as it needs, provided that it
@@ -52,7 +51,7 @@ class ServerPool {
   static constexpr Duration kMaxCallDuration = std::chrono::hours(24);
 
   ServerPool(Environment& environment, Scheduler& scheduler, ClusterClock& clock,
-             CircuitBreakerTable* avoidance_table = nullptr);
+             AvoidanceTable* avoidance_table = nullptr);
 
   /// The result lives as long as the pool.
   RemoteServer& get_server(const Address& address);
@@ -129,36 +128,32 @@ class ServerPool {
   ServerCondition get_condition(const RemoteServer& server) const;
   /// True if a ping could show no more than the server's last response does.
   bool has_recent_response(const RemoteServer& server) const;
-  /// From now on, a SilenceDetector watches the calls of send_call, if the cluster has takeovers.
-  void set_silence_handler(std::function<void(RemoteServer&)> on_silence);
+  /// `on_silence` is that of the SilenceDetector, which watches the calls of send_call. It runs
+  /// only if the cluster has takeovers.
+  void set_silence_handler(std::function<void(RemoteServer&)> on_silence) {
+    on_silence_ = std::move(on_silence);
+  }
   /// See SilenceDetector. It ends with the next response.
   bool is_silent(const RemoteServer& server) const {
-    return silence_detector_ && silence_detector_->is_silent(server.index);
+    return silence_detector_.is_silent(server.index);
   }
-  /// The time for which a ping has been unanswered without any other response. It is at least
-  /// 1 s for a stalled server, whose requests must move as if it were silent.
+  /// The time for which a ping has been unanswered without any other response, as of
+  /// Scheduler::get_input_time. It is at least 1 s for a stalled server, whose requests must move
+  /// as if it were silent.
   Duration get_idle_duration(const RemoteServer& server) const;
   bool is_unresponsive(const RemoteServer& server) const;
   /// Also true while the server works through a long backlog of earlier calls.
   bool may_have_lost_leaderships(const RemoteServer& server) const;
+  /// Replaces the connection to a server that another has named as a new leader, if it has long
+  /// been silent. After a partition, TCP would repeat its packets only seconds later.
+  void renew_silent_connection(RemoteServer& server);
 
-  // When every server is overloaded, every call looks slow, and hedging them all would double the
-  // load. So after a first few, only one fan-out in kFanOutsPerHedge may hedge a slow call.
-
-  void extend_hedge_budget() { hedge_debt_ = std::max(hedge_debt_ - 1, 0); }
-  bool has_hedge_budget() const { return hedge_debt_ < kMaxHedgeBurst * kFanOutsPerHedge; }
-  /// A hedge around a server that is unresponsive is free, and makes other replicas preferable.
-  void record_hedge(RemoteServer& server);
-  /// Makes other replicas preferable, because they have overtaken `server`.
-  void record_slowness(RemoteServer& server);
+  /// True if other replicas are preferable. The server is then pinged until that ends.
   bool is_avoided(const RemoteServer& server) const;
   /// Returns the servers that are not avoided, or all if there is none.
   std::vector<Address> list_healthy_addresses() const;
 
  private:
-  static constexpr int kFanOutsPerHedge = 20;
-  static constexpr int kMaxHedgeBurst = 8;
-
   void account_response(const auto& response) {
     if constexpr (requires { response.attributed_cpu_time; })
       account_.server_cpu_time += response.attributed_cpu_time.value_or(Duration());
@@ -172,14 +167,16 @@ class ServerPool {
   RpcFence make_fence(RpcMethod method) const;
   void send_ping(RemoteServer& server);
   void enforce_idle_limit(RemoteServer& server);
-  Duration get_silence_duration(const RemoteServer& server) const;
-  /// Periodically pings the servers that get reads, and those that are avoided as slow.
+  static Duration get_silence_duration(const RemoteServer& server, MonotonicTime now);
+  void handle_silence(RemoteServer& server);
+  void record_response(RemoteServer& server);
+  /// Periodically pings the servers with RemoteServer::needs_poll.
   void poll_conditions();
 
   const VersionGate& version_gate_;
   Scheduler& scheduler_;
   ClusterClock& clock_;
-  CircuitBreakerTable* const circuit_breaker_table_;
+  AvoidanceTable* const avoidance_table_;
   std::deque<RemoteServer> servers_;
   /// Has kSharedClientAddress, and is not one of the servers.
   RemoteServer shared_client_;
@@ -192,12 +189,12 @@ class ServerPool {
   WorkAccount account_;
   /// The call that has ended last is WorkAccount::slowest_call.
   bool is_last_call_slowest_ = false;
-  int hedge_debt_ = 0;
-  /// In the loop's time. Unset until the first read.
+  /// In the loop's time. Unset until the first call.
   std::optional<MonotonicTime> last_poll_time_;
   std::function<void()> check_denial_;
   bool is_denied_by_masters_ = false;
-  std::optional<SilenceDetector> silence_detector_;
+  std::function<void(RemoteServer&)> on_silence_;
+  SilenceDetector silence_detector_;
   RpcClient rpc_client_;
 };
 

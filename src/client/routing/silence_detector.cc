@@ -1,6 +1,7 @@
 #include "client/routing/silence_detector.h"
 
 #include <algorithm>
+#include <cmath>
 #include <ranges>
 
 #include "replication/server_condition.h"
@@ -18,7 +19,7 @@ constexpr Duration kInitialLatency = 25ms;
 constexpr Duration kMaxReportInterval = 1s;
 /// Servers whose deadlines are closer share a check.
 constexpr Duration kMinCheckInterval = 500us;
-constexpr Duration kMaxLoopDelay = 50ms;
+constexpr Duration kLoopDelayHalfLife = 100ms;
 constexpr uint64_t kSamplesPerUpdate = 8;
 
 auto find_method(auto& pending_calls, RpcMethod method) {
@@ -123,21 +124,27 @@ MonotonicTime SilenceDetector::find_deadline(const ServerState& server) const {
 }
 
 void SilenceDetector::schedule_check(MonotonicTime deadline) {
-  if (deadline == MonotonicTime::max() ||
+  if (deadline == MonotonicTime::max() || is_check_due_ ||
       (timer_.is_pending() && timer_.get_deadline() <= deadline + kMinCheckInterval)) {
     return;
   }
-  timer_.start_timer(std::max(deadline - scheduler_.get_time(), kMinCheckInterval),
-                     [this] { check_servers(); });
+  timer_.start_timer(std::max(deadline - scheduler_.get_time(), kMinCheckInterval), [this] {
+    is_check_due_ = true;
+    scheduler_.run_after_input(
+        lifetime_.guard_callback([this] { check_servers(timer_.get_deadline()); }));
+  });
 }
 
-void SilenceDetector::check_servers() {
+void SilenceDetector::check_servers(MonotonicTime due_time) {
+  is_check_due_ = false;
   const MonotonicTime now = scheduler_.get_time();
   // Otherwise a busy client would find all servers silent, and its reports would keep it busy.
-  loop_delay_ = std::clamp(now - timer_.get_deadline(), loop_delay_ / 8 * 7, kMaxLoopDelay);
+  const double decay =
+      std::exp2(-(now - std::exchange(check_time_, now)) / (1.0 * kLoopDelayHalfLife));
+  loop_delay_ = std::max(now - due_time, duration_cast<Duration>(loop_delay_ * decay));
   for (size_t index = 0; index < servers_.size(); ++index) {
     ServerState& server = servers_[index];
-    if (find_deadline(server) <= now) {
+    if (find_deadline(server) <= scheduler_.get_input_time()) {
       if (find_method(server.pending_calls, kPingMethod) == server.pending_calls.end()) {
         send_ping_(index);
       } else {

@@ -15,7 +15,8 @@ namespace nyala::client_internal {
 
 /// A server is pinged once it has sent nothing for as long as nine in ten calls of a pending method
 /// take, and is *silent* if it sends nothing for another round trip. Both times follow the recent
-/// calls to all servers, so they rise with general overload. A wrong verdict costs only messages.
+/// calls to all servers, so they rise with general overload. A verdict waits until the loop has
+/// handled its input, so a late client suspects nobody. A wrong one costs only messages.
 ///
 /// Servers are named by RemoteServer::index. Thread ownership: the event loop.
 class SilenceDetector {
@@ -82,7 +83,8 @@ class SilenceDetector {
   /// Returns when the server must be pinged or reported, or MonotonicTime::max().
   MonotonicTime find_deadline(const ServerState& server) const;
   void schedule_check(MonotonicTime deadline);
-  void check_servers();
+  /// `due_time` is the deadline of the timer.
+  void check_servers(MonotonicTime due_time);
 
   Scheduler& scheduler_;
   const std::function<void(size_t)> send_ping_;
@@ -92,6 +94,9 @@ class SilenceDetector {
   size_t pending_call_count_ = 0;
   /// How late the recent checks were. Responses have waited as long for this client's own loop.
   Duration loop_delay_{};
+  MonotonicTime check_time_;
+  /// The timer has expired, and the check waits for Scheduler::run_after_input.
+  bool is_check_due_ = false;
   Timer timer_;
   Lifetime lifetime_;
 };

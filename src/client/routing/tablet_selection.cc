@@ -56,7 +56,6 @@ Result<std::vector<RemoteTablet*>> select_tablets(const TableRoutes& routes, con
 
 BoundPlan::BoundPlan(RoutesHandle routes, const ScanPlan& plan)
     : routes_(std::move(routes)),
-      has_key_list_(plan.keys.has_value()),
       uses_index_(!plan.keys && exec::has_index_filter(plan.filter, routes_->table->schema)) {
   if (!plan.keys || plan.keys->size() <= kMaxBroadcastKeyCount) {
     encoded_plan_ = SharedBytes(encode_scan_plan(plan));

@@ -23,7 +23,6 @@ class BoundPlan {
   BoundPlan(RoutesHandle routes, const ScanPlan& plan);
 
   const RoutesHandle& get_routes() const { return routes_; }
-  bool has_key_list() const { return has_key_list_; }
   /// True if a secondary index serves the filter.
   bool uses_index() const { return uses_index_; }
   /// Empty if a long key list is divided among the servers.
@@ -36,7 +35,6 @@ class BoundPlan {
 
  private:
   RoutesHandle routes_;
-  bool has_key_list_;
   bool uses_index_;
   /// Empty if the keys are divided, which uses the other members.
   SharedBytes encoded_plan_;

@@ -36,7 +36,6 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
               .retry_timeout = settings.retry_timeout,
               .schema_version = settings.plan->get_routes()->table->schema.version,
               .snapshot = settings.timestamp,
-              .has_small_calls = method == kReadChunkMethod || settings.plan->has_key_list(),
               // A stream divides its cursors itself.
               .split_handling = std::ranges::contains(kSplitFollowingMethods, method) &&
                                         settings.snapshot_mode == SnapshotMode::kAtTimestamp

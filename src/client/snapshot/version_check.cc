@@ -11,8 +11,7 @@ VersionCheck::VersionCheck(Context& context, const RoutesHandle& routes, RemoteT
               .routing = Routing::kLeaderFirst,
               .retry_timeout = retry_timeout,
               .schema_version = routes->table->schema.version,
-              .snapshot = issued.timestamp,
-              .has_small_calls = true}),
+              .snapshot = issued.timestamp}),
       issued_(issued),
       schema_version_(routes->table->schema.version) {}
 

@@ -1,7 +1,7 @@
 // What a client notices of a failed or slow server. All durations are virtual time.
 #include <algorithm>
 
-#include "client/routing/server_circuit_breaker.h"
+#include "client/routing/avoidance_table.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {
@@ -126,29 +126,30 @@ TEST_F(FailoverTest, scans_avoid_a_slow_server_that_answers_pings) {
   machine.set_executor_delay(3s);
   for (const ScanPlan& plan : {count_plan_, make_plan(), make_point_plan()}) {
     restart_client();
-    EXPECT_LT(measure_scan(plan), 400ms);
+    // The first scan waits for the server's verdict, and the later clients ask for it after 100 ms.
+    EXPECT_LT(measure_scan(plan), plan.is_aggregation ? 850ms : 150ms);
     EXPECT_LT(measure_scan(plan), 100ms);
   }
 }
 
 TEST_F(FailoverTest, a_slow_server_delays_one_scan_of_the_clients_that_share_a_table) {
-  const auto avoidance_table = std::make_unique<CircuitBreakerTable>();
+  const auto avoidance_table = std::make_unique<AvoidanceTable>();
   client_options_.avoidance_table = avoidance_table.get();
   find_leader(0).get_machine().set_executor_delay(3s);
   for (const bool is_first : {true, false}) {
     restart_client();
-    EXPECT_LT(measure_scan(count_plan_), is_first ? 30ms : 15ms);
+    EXPECT_LT(measure_scan(count_plan_), is_first ? 850ms : 15ms);
     EXPECT_EQ(client_->get_statistics().hedged_tablet_count != 0, is_first);
   }
   client_options_.avoidance_table = nullptr;
   restart_client();
 }
 
-TEST_F(FailoverTest, one_lost_hedge_moves_no_later_scan) {
+TEST_F(FailoverTest, a_brief_delay_of_the_scan_threads_moves_no_scan) {
   SimulatedNode& node = find_leader(0);
   measure_scan(count_plan_);
   node.get_machine().set_executor_delay(50ms);
-  EXPECT_LT(measure_scan(count_plan_), 30ms);
+  EXPECT_LT(measure_scan(count_plan_), 60ms);
   node.get_machine().set_executor_delay(0ms);
   get_simulation().run_for(100ms);
   const auto count_rows = [&] {
@@ -158,6 +159,7 @@ TEST_F(FailoverTest, one_lost_hedge_moves_no_later_scan) {
   const double row_count = count_rows();
   measure_scan(count_plan_);
   EXPECT_GT(count_rows(), row_count);
+  EXPECT_EQ(client_->get_statistics().hedged_tablet_count, 0);
 }
 
 TEST_F(FailoverTest, a_scan_names_the_server_and_the_stage_that_delayed_it) {
@@ -173,21 +175,17 @@ TEST_F(FailoverTest, a_scan_names_the_server_and_the_stage_that_delayed_it) {
   EXPECT_LT(std::chrono::abs(get_time() - start_time - timing.get_total_time()), 100us);
 }
 
-TEST_F(FailoverTest, a_slow_hedge_does_not_void_the_original_response) {
+TEST_F(FailoverTest, an_old_snapshot_is_read_from_the_last_replica_without_a_leader) {
+  const Snapshot snapshot{increment_rows(0, kRowCount)};
+  increment_rows(0, kRowCount);
+  get_simulation().run_for(1s);
   const TableHandle routes = client_->get_current_routes(table_);
   const std::vector<Address>& replicas = routes->tablets[0].replicas;
-  SimulatedMachine& leader = find_node(replicas[0]).get_machine();
-  for (SimulatedNode& node : cluster_->get_tservers()) {
-    if (node.get_address() == replicas[0]) continue;
-    leader.set_executor_delay(100ms);
-    // The node becomes slow after its own part of the scan, and before the hedge.
-    get_simulation().schedule_task(10ms, [&] { node.get_machine().set_executor_delay(3s); });
-    EXPECT_LT(measure_scan(count_plan_), 1s);
-    node.get_machine().set_executor_delay(0s);
-    leader.set_executor_delay(0s);
-    get_simulation().run_for(10s);
-  }
-  EXPECT_GT(client_->get_statistics().hedged_tablet_count, 0);
+  // A server that has seen a later fetch needs no majority of the timestamp tablet either.
+  measure_scan(count_plan_);
+  find_node(replicas[0]).get_machine().cut_power();
+  find_node(replicas[1]).get_machine().cut_power();
+  EXPECT_LT(measure_scan(make_point_plan(), {snapshot}), 500ms);
 }
 
 TEST_F(FailoverTest, a_tablet_is_not_reissued_to_a_replica_that_is_still_reading_it) {
@@ -219,11 +217,11 @@ TEST_F(FailoverTest, a_read_times_out_if_all_replicas_are_silent) {
   }
 }
 
-TEST_F(FailoverTest, few_reads_are_hedged_when_every_server_is_slow) {
+TEST_F(FailoverTest, no_read_is_reissued_when_every_server_is_slow) {
   constexpr size_t kReadCount = 200;
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(400ms);
   for (size_t count = 0; count < kReadCount; ++count) measure_scan(make_point_plan());
-  EXPECT_LT(client_->get_statistics().hedged_tablet_count, kReadCount / 5);
+  EXPECT_EQ(client_->get_statistics().hedged_tablet_count, 0);
 }
 
 }  // namespace

@@ -275,7 +275,7 @@ TEST_F(ClientScanTest, hedges_around_a_paused_server) {
   EXPECT_GT(client_->get_statistics().hedged_tablet_count, 0);
 }
 
-TEST_F(ClientScanTest, reissues_only_two_calls_at_once_when_responses_are_large) {
+TEST_F(ClientScanTest, reissues_no_large_call_to_a_leader_that_its_followers_reach) {
   constexpr size_t kServerCount = 10;
   constexpr int64_t kGroupCount = 100'000;
   cluster_options_.tserver_count = kServerCount;
@@ -296,7 +296,7 @@ TEST_F(ClientScanTest, reissues_only_two_calls_at_once_when_responses_are_large)
   size_t group_count = 0;
   for (const ColumnBatch& batch : result.batches) group_count += batch.row_count;
   EXPECT_EQ(group_count, kGroupCount);
-  EXPECT_EQ(client_->get_statistics().hedged_tablet_count - previous_count, 2);
+  EXPECT_EQ(client_->get_statistics().hedged_tablet_count - previous_count, 0);
 }
 
 TEST_F(ClientScanTest, times_out_without_a_majority) {

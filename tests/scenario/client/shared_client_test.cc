@@ -92,7 +92,7 @@ TEST_F(SharedClientTest, fetches_timestamps_after_its_restart_without_the_master
   EXPECT_EQ(check_ok(read_counts()), make_counts(0, 100, 1));
 }
 
-TEST_F(SharedClientTest, scan_is_hedged_although_one_response_never_arrives) {
+TEST_F(SharedClientTest, scan_leaves_a_server_whose_response_never_arrives) {
   increment_rows(0, 100);
   ScanPlan plan = make_plan();
   plan.limit = 1000;
@@ -101,7 +101,7 @@ TEST_F(SharedClientTest, scan_is_hedged_although_one_response_never_arrives) {
   const MonotonicTime start_time = get_time();
   EXPECT_EQ(check_ok(collect_rows(plan)).batches.at(0).row_count, 100);
   EXPECT_GT(get_scan_statistics().hedged_tablet_count, 0);
-  EXPECT_LT(get_time() - start_time, 100ms);
+  EXPECT_LT(get_time() - start_time, 850ms);
 }
 
 TEST_F(SharedClientTest, forwards_a_bounded_scan_as_one_confirmed_call) {

@@ -88,8 +88,8 @@ TEST_F(TakeoverInteractionTest, a_request_for_millions_of_tablets_is_rejected) {
 }
 
 TEST_F(TakeoverInteractionTest, a_scan_leaves_a_silent_follower_if_all_other_replicas_are_avoided) {
-  const auto breakers = std::make_unique<CircuitBreakerTable>();
-  client_options_.avoidance_table = breakers.get();
+  const auto avoidance_table = std::make_unique<AvoidanceTable>();
+  client_options_.avoidance_table = avoidance_table.get();
   start_group(3);
   for (const Address& silent_address : list_followers()) {
     const ScanOptions options{.snapshot = get_latest_snapshot(),
@@ -97,8 +97,7 @@ TEST_F(TakeoverInteractionTest, a_scan_leaves_a_silent_follower_if_all_other_rep
                               .allows_views = false};
     for (const Address& address : table_->tablets[0].replicas) {
       if (address == silent_address) continue;
-      breakers->find_or_add_server(address)->record_failure(
-          environment_->get_loop().get_monotonic_time());
+      avoidance_table->find_or_add_server(address)->set_cause(AvoidanceCause::kReportedSlow);
     }
     find_node(silent_address).get_machine().set_paused(true);
     const MonotonicTime start_time = get_time();
