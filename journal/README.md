@@ -218,7 +218,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Full disks can still block reads](bugs/open/limits-of-full-disks.md)
 - [Limits of splits](bugs/open/limits-of-splits.md)
 - [Limits of table locks between gateways (open)](bugs/open/limits-of-table-locks.md)
-- [A load by files fails on saturated links](bugs/open/load-files-fail-on-saturated-links.md)
 - [A majority of the timestamp voters keeps serving after it was declared lost](bugs/open/lost-majority-keeps-running.md)
 - [One owner can delay another's DDL (open)](bugs/open/owner-delays-other-ddl.md)
 - [A partition is still a view for pg_restore and the parser](bugs/open/partition-is-a-view.md)

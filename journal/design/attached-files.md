@@ -52,7 +52,7 @@ The columns alternated, and each cell has both runs. The first column has the ea
 With 24 million rows, 300 tablets and six loaders, the servers took 4.2 µs and the loaders 2.5 µs per row, and a replica wrote 83 bytes and stored 76.
 The leaders moved about 600 times in that run, so the loaders sent 55% of the rows again, and 4% were written as rows. In no run did the index files need a merge yet.
 
-At full size [the load failed](../bugs/open/load-files-fail-on-saturated-links.md), so load files are off by default. That comes before the steps below.
+At full size [the first version failed](../bugs/fixed/import-export/load-files-fail-on-saturated-links.md). Since then any member builds, and a build survives a change of the leader.
 
 ## Next: atomic loads and large updates
 

@@ -55,7 +55,7 @@ The balancer had moved replicas during the load, which left each server with 15 
 
 ## The load
 
-[By files](../bugs/open/load-files-fail-on-saturated-links.md), it failed after 130 s, and it made no more progress without verdicts of slowness. By rows, half, 90% and all loaders had finished after 698, 702 and 704 s, against 52 s for the links.
+[By files](../bugs/fixed/import-export/load-files-fail-on-saturated-links.md), it failed after 130 s, and it made no more progress without verdicts of slowness. By rows, half, 90% and all loaders had finished after 698, 702 and 704 s, against 52 s for the links.
 The median server spent 38% of its CPU time in user code and 27% in the kernel, and wrote 72 MB/s. Peers went down 5 to 84 times per server in the first 100 s.
 
 ## Next steps

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <cstdlib>
 #include <mutex>
 #include <ranges>
 #include <thread>
@@ -25,13 +24,6 @@ constexpr Duration kInterruptInterval = 20ms;
 /// With this much, each of 60 loaders can fill whole rowsets of 3,000 tablets.
 constexpr size_t kMaxFileBytes = size_t{2} << 30;
 constexpr size_t kMaxCompressionThreadCount = 8;
-
-/// Load files are experimental: on saturated links, a load that uses them can fail where one of
-/// rows succeeds. See journal/bugs/open/load-files-fail-on-saturated-links.md.
-bool are_load_files_enabled() {
-  const char* value = std::getenv("NYALA_EXPERIMENTAL_LOAD_FILES");
-  return value != nullptr && std::string_view(value) == "1";
-}
 
 class ThreadedBulkWriter : public BulkWriter {
  public:
@@ -106,16 +98,10 @@ class ThreadedBulkWriter : public BulkWriter {
 
   void run_thread(const std::string& session_name) {
     Context context(*environment_, options_.client);
-    size_t max_file_bytes = 0;
-    if (are_load_files_enabled()) {
-      max_file_bytes = std::min(kMaxFileBytes, get_available_memory_bytes() / 8);
-      // A takeover would end the builds of all tablets of that leader.
-      context.servers.set_silence_handler([](client_internal::RemoteServer&) {});
-    }
     BulkSender sender(context, table_,
                       session_name.empty() ? context.writes.create_session({})
                                            : context.writes.create_fencing_session(session_name),
-                      max_file_bytes);
+                      std::min(kMaxFileBytes, get_available_memory_bytes() / 8));
     const Result<void> sent = send_input(context, sender);
     environment_->stop_tasks();
     const std::lock_guard lock(mutex_);

@@ -16,7 +16,8 @@ namespace nyala {
 /// durable and visible. Destruction cancels the unfinished writes.
 ///
 /// It buffers ClientOptions::max_buffered_write_bytes, or 128 KiB per tablet up to 384 MiB if that
-/// is more. Thread-safe, so one writer per process and table is enough.
+/// is more, and up to 2 GiB of rows that become load files. Thread-safe, so one writer per process
+/// and table is enough.
 class BulkWriter {
  public:
   /// A `session_name` that is not empty has the effect of Client::create_fencing_session.

@@ -14,7 +14,8 @@ void visit_fields(auto& codec, MessageOf<LoadRowsRequest> auto& value) {
                           value.row_count <= value.size_bytes);
 }
 void visit_fields(auto& codec, MessageOf<BuildRequest> auto& value) {
-  codec.code_fields(value.tablet_id, value.build_id, value.client_id);
+  codec.code_fields(value.tablet_id, value.build_id, value.client_id, value.last_sequence,
+                    value.first_attempt);
 }
 void visit_fields(auto& codec, MessageOf<LoadResponse> auto& value) {
   codec.code_fields(value.server_clock, value.build_id, value.commit_timestamp, value.failure);

@@ -9,17 +9,24 @@ namespace nyala {
 
 inline constexpr Feature kLoadFilesFeature{.version = 7, .name = "loads as attached files"};
 
-inline constexpr RpcMethod kLoadRowsMethod{170};  ///< These three require PeerRole::kReadWrite.
+/// The retry record of an attached write lasts this long, so that its repetition may wait in the
+/// client for most of that time, and take its first_attempt when it is sent.
+inline constexpr Duration kAttachedRecordLifetime = std::chrono::hours(1);
+
+inline constexpr RpcMethod kLoadRowsMethod{170};  ///< These four require PeerRole::kReadWrite.
 inline constexpr RpcMethod kAwaitBuildMethod{171};
 inline constexpr RpcMethod kSealBuildMethod{172};
-inline constexpr RpcMethod kTransferLoadFileMethod{173};  ///< Between servers.
+inline constexpr RpcMethod kRenewBuildMethod{173};
+inline constexpr RpcMethod kTransferLoadFileMethod{174};  ///< These two are between servers.
+inline constexpr RpcMethod kProposeAttachMethod{175};
 
 /// Unique among the builds of all servers, with high probability.
 using BuildId = TaggedInteger<struct BuildIdTag, uint64_t>;
 
-/// Adds a write to the open build of its tablet. The response is a LoadResponse with the build, and
-/// is delayed while the server's builds exceed their memory. The write is not durable until that
-/// build has applied. It keeps its identity, so that kWriteMethod can repeat it.
+/// Adds a write to the open build of its tablet on any member, the *builder*. The response is a
+/// LoadResponse with the build, and is delayed while the server's builds exceed their memory. The
+/// write is not durable until that build has applied. It keeps its identity, so that kWriteMethod
+/// can repeat it.
 struct LoadRowsRequest {
   /// Its operations are the output of storage::write_compressed. It is not a producer's.
   TabletWrite write;
@@ -33,17 +40,22 @@ struct LoadRowsRequest {
 /// 0 the response comes at once, and has only the clock.
 ///
 /// With kSealBuildMethod, a one-way message: the client has no more rows, or needs its memory.
+///
+/// With kRenewBuildMethod, a one-way message: the client's writes in the build through
+/// `last_sequence` may apply with `first_attempt`, if that is later than their own.
 struct BuildRequest {
   TabletId tablet_id;
   BuildId build_id;
   ClientId client_id;
+  uint64_t last_sequence = 0;
+  Timestamp first_attempt;
 };
 
 /// What a failure means for the writes:
 ///
-///   kNotLeader, kReplicaLagging  Not applied. The leader may take them again, in order.
-///   kOutcomeUnknown              They may have applied. Repeat them with kWriteMethod.
-///   Any other                    Not applied. Send them with kWriteMethod.
+///   kNotFound, kReplicaLagging  Not applied. A member may take them again, in order.
+///   kOutcomeUnknown             They may have applied. Repeat them with kWriteMethod.
+///   Any other                   Not applied. Send them with kWriteMethod.
 struct LoadResponse {
   Timestamp server_clock;
   BuildId build_id;

@@ -53,6 +53,7 @@ void write_fields(ByteWriter& writer, const EvictMarksCommand& command) {
 void write_fields(ByteWriter& writer, const AttachCommand& command) {
   writer.write_fixed(command.file_id.expiry);
   writer.write_fixed(command.file_id.nonce);
+  writer.write_fixed(command.first_attempt);
   writer.write_varint(command.schema_version);
   writer.write_varint(command.writes.size());
   for (const AttachedWrite& write : command.writes) {
@@ -63,6 +64,7 @@ void write_fields(ByteWriter& writer, const AttachCommand& command) {
 
 AttachCommand read_attach_command(ByteReader& reader) {
   AttachCommand command{{reader.read_fixed<Timestamp>(), reader.read_fixed<uint64_t>()},
+                        reader.read_fixed<Timestamp>(),
                         static_cast<uint32_t>(reader.read_varint())};
   for (size_t count = reader.read_count(); count > 0 && !reader.has_failed(); --count)
     command.writes.push_back({read_identity(reader), static_cast<uint32_t>(reader.read_varint())});

@@ -71,9 +71,12 @@ struct AttachedWrite {
 };
 
 /// Applies all of `writes`, whose rows are in a file that every member has, or none of them. It
-/// applies them if each would apply and would insert each of its rows. See docs/internals/loads.md.
+/// applies them if each would apply and would insert each of its rows. A repetition gets the result
+/// of the first entry that has attached or rejected the file. See docs/internals/loads.md.
 struct AttachCommand {
   LoadFileId file_id;
+  /// Of this command, as in WriteIdentity.
+  Timestamp first_attempt;
   uint32_t schema_version = 0;
   /// Those of one client are in order and without a gap. None is a producer's.
   std::vector<AttachedWrite> writes;

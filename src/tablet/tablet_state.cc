@@ -108,6 +108,18 @@ Result<TabletCommand> decode_entry(const LogEntry& entry, std::string& scratch) 
   return SplitCommand{{}, std::move(configuration)};
 }
 
+/// The record of an attached write has one outcome for all its rows.
+void expand_attached_outcomes(const WriteCommand& command, TabletWriteResult& result) {
+  if (command.identity.is_restartable || result.outcomes != RowOutcomes{RowOutcome::kInserted})
+    return;
+  size_t row_count = 0;
+  OperationReader reader;
+  for (reader.reset_input(command.operations); reader.advance_run();) {
+    while (reader.advance_row()) ++row_count;
+  }
+  result.outcomes.resize(std::max<size_t>(row_count, 1), RowOutcome::kInserted);
+}
+
 CommandResult make_discarded_result() {
   return make_error(ErrorCode::kOutcomeUnknown,
                     "the tablet was dropped before it applied the write");
@@ -588,6 +600,7 @@ std::optional<CommandResult> TabletState::check_write(const WriteCommand& comman
         is_never_rejected(*descriptor_->schema, command.operations)) {
       earlier_result = retry_records_.check_write(command.identity, timestamp, true);
     }
+    expand_attached_outcomes(command, *earlier_result);
     return CommandReply{*std::move(earlier_result)};
   }
   if (timestamp >= transactions_.get_close_time())

@@ -23,6 +23,8 @@ struct BulkEntry {
   /// For these two, see PendingWrite.
   Timestamp first_attempt;
   bool is_ambiguous = false;
+  /// If it has been attached, its retry record outlasts every first_attempt up to this one.
+  Timestamp max_first_attempt;
 };
 
 }  // namespace nyala::client_internal

@@ -224,12 +224,15 @@ Result<void> BulkSender::send_entry(ServerQueue& queue, uint32_t tablet_index, B
   const size_t write_bytes = entry.operations.size();
   submission->operations = SharedBytes(std::move(entry.operations));
   submission->row_indexes.assign_range(std::views::iota(uint32_t{0}, entry.row_count));
+  // The entry may have waited for longer than kRetryWindow since the end of its build.
+  const Timestamp first_attempt = std::max(
+      entry.first_attempt, std::min(context_.clock.estimate_time(), entry.max_first_attempt));
   submission->writes.push_back({.submission = submission.get(),
                                 .tablet = routes_->tablets[tablet_index].get(),
                                 .operations_size = static_cast<uint32_t>(write_bytes),
                                 .row_count = entry.row_count,
                                 .is_ambiguous = entry.is_ambiguous,
-                                .first_attempt = entry.first_attempt});
+                                .first_attempt = first_attempt});
   queue.window.start_write(write_bytes);
   auto on_result = [this, &queue, write_bytes, charged_bytes = entry.charged_bytes, tablet_index,
                     generation = routes_generation_,

@@ -8,16 +8,19 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// Per server, for the entries that it has not accepted yet.
-constexpr size_t kWindowBytes = 512 << 10;
-/// A build ends well within this time, unless its tablet has lost its majority.
-constexpr Duration kCallTimeout = kRetryWindow / 4 * 3;
+/// A build ends well within this time. The probes detect a builder that has failed.
+constexpr Duration kCallTimeout = 10min;
+constexpr Duration kRenewalInterval = kRetryWindow / 6;
 /// A server with calls is probed after this long without a response.
 constexpr Duration kProbeInterval = 1s;
-constexpr Duration kProbeTimeout = 5s;
-/// Ordinary writes take over after this many failures, since they handle every kind.
-constexpr uint32_t kMaxResendCount = 6;
+constexpr Duration kProbeTimeout = 10s;
+/// Ordinary writes take over after this many failures, since they handle every kind. A build that
+/// fails counts twice. After a return, the limit is the second one.
+constexpr uint32_t kMaxResendCount = 5;
+constexpr uint32_t kMaxLaterResendCount = 1;
+/// It doubles with each failure.
 constexpr Duration kResendDelay = 50ms;
+constexpr Duration kRefreshInterval = 1s;
 /// The time for which a tablet then takes no entry. It doubles with each return.
 constexpr Duration kMinPause = 2s;
 constexpr uint32_t kMaxPauseDoublingCount = 7;
@@ -35,6 +38,17 @@ FileLoadSender::FileLoadSender(Context& context, WriteSession& session, RoutesHa
       check_timer_(context.scheduler),
       rpc_client_(context.environment) {
   rpc_client_.set_cluster_pin(std::make_shared<ClusterPin>(routes_->table->cluster_id.value));
+  choose_builders();
+}
+
+void FileLoadSender::choose_builders() {
+  std::map<size_t, size_t> tablet_counts;
+  for (const auto& [tablet, route] : std::views::zip(tablets_, routes_->tablets)) {
+    tablet.server = std::ranges::min(route->replicas, {}, [&](const RemoteServer* server) {
+      return std::pair(tablet_counts[server->index], std::string_view(server->address));
+    });
+    ++tablet_counts[tablet.server->index];
+  }
 }
 
 bool FileLoadSender::accepts_entries(uint32_t tablet_index) const {
@@ -100,7 +114,10 @@ void FileLoadSender::advance_tablet(uint32_t tablet_index) {
   if (can_send_entry(tablet)) {
     if (std::exchange(tablet.is_queued, true)) return;
     // Only the server with the predecessor can accept an entry.
-    if (tablet.sent_count == 0) tablet.server = routes_->tablets[tablet_index]->leader;
+    if (const RemoteTablet& route = *routes_->tablets[tablet_index];
+        tablet.sent_count == 0 && !std::ranges::contains(route.replicas, tablet.server)) {
+      tablet.server = std::ranges::min(route.replicas, {}, &RemoteServer::address);
+    }
     get_state(*tablet.server).tablet_indexes.push_back(tablet_index);
     return send_entries(*tablet.server);
   }
@@ -109,7 +126,8 @@ void FileLoadSender::advance_tablet(uint32_t tablet_index) {
     for (const auto build : tablet.builds) request_seal(*build);
   }
   if (tablet.has_failed && tablet.builds.empty()) {
-    const Duration delay = tablet.must_return_entries ? 0s : kResendDelay * tablet.resend_count;
+    const Duration delay =
+        tablet.must_return_entries ? 0s : kResendDelay * (1 << tablet.resend_count);
     context_.scheduler.get_loop().start_timer(
         delay, lifetime_.guard_callback([this, tablet_index] { recover_tablet(tablet_index); }));
   }
@@ -117,7 +135,7 @@ void FileLoadSender::advance_tablet(uint32_t tablet_index) {
 
 void FileLoadSender::send_entries(RemoteServer& server) {
   ServerState& state = get_state(server);
-  while (!state.tablet_indexes.empty() && state.in_flight_bytes < kWindowBytes) {
+  while (!state.tablet_indexes.empty() && state.window.has_capacity()) {
     const std::optional<Timestamp> clock = state.clock.find_recent_clock();
     if (!clock) return probe_server(server);
     const uint32_t tablet_index = state.tablet_indexes.front();
@@ -137,6 +155,8 @@ void FileLoadSender::send_entry(uint32_t tablet_index, RemoteServer& server,
   if (entry.sequence == 0) entry.sequence = context_.writes.reserve_sequence(session_);
   // No earlier attempt has had an effect.
   entry.first_attempt = first_attempt;
+  entry.max_first_attempt = add_duration(first_attempt, kAttachedRecordLifetime - kRetryWindow);
+  if (tablet.sent_count == 0) tablet.renewal_time = context_.scheduler.get_time();
   const LoadRowsRequest request{
       {.tablet_id = routes_->tablets[tablet_index]->id,
        .identity = {.client_id = session_.get_client_id(),
@@ -154,15 +174,18 @@ void FileLoadSender::send_entry(uint32_t tablet_index, RemoteServer& server,
       entry.row_count};
   ++tablet.sent_count;
   ++tablet.row_call_count;
-  get_state(server).in_flight_bytes += entry.operations.size();
+  ServerState& state = get_state(server);
+  state.window.start_write(entry.operations.size());
+  const MonotonicTime start_time = context_.scheduler.get_time();
   send_call(server, kLoadRowsMethod, encode_message(request),
-            [=, this, &server](const Result<LoadResponse>& response) {
-              get_state(server).in_flight_bytes -= held->entry.operations.size();
+            [=, this, &server, &state](const Result<LoadResponse>& response) {
+              state.window.finish_write(held->entry.operations.size(), start_time,
+                                        context_.scheduler.get_time());
               --tablets_[tablet_index].row_call_count;
               if (response && !response->failure && response->build_id) {
                 add_to_build(tablet_index, server, *held, response->build_id);
               } else {
-                held->entry.is_ambiguous |= record_failure(tablet_index, server, response);
+                held->entry.is_ambiguous |= record_failure(tablet_index, response);
               }
               advance_tablet(tablet_index);
               send_entries(server);
@@ -182,6 +205,7 @@ void FileLoadSender::send_call(RemoteServer& server, RpcMethod method, const std
                               bytes.and_then(decode_message<LoadResponse>);
                           if (response) {
                             state.clock.reset_clock(response->server_clock);
+                            context_.clock.observe_clock(response->server_clock);
                             state.last_response_time = context_.scheduler.get_time();
                           }
                           on_response(std::move(response));
@@ -200,7 +224,7 @@ void FileLoadSender::probe_server(RemoteServer& server) {
               if (response) response = make_error(ErrorCode::kUnavailable, "it has no clock yet");
               for (const uint32_t tablet_index : std::exchange(state.tablet_indexes, {})) {
                 tablets_[tablet_index].is_queued = false;
-                record_failure(tablet_index, server, response);
+                record_failure(tablet_index, response);
                 advance_tablet(tablet_index);
               }
             });
@@ -219,7 +243,29 @@ void FileLoadSender::check_servers() {
       probe_server(server);
     }
   }
+  for (TabletState& tablet : tablets_) renew_builds(tablet);
   if (has_calls) check_timer_.start_timer(kProbeInterval, [this] { check_servers(); });
+}
+
+void FileLoadSender::renew_builds(TabletState& tablet) {
+  const MonotonicTime now = context_.scheduler.get_time();
+  if (tablet.builds.empty() || now - tablet.renewal_time < kRenewalInterval) return;
+  const std::optional<Timestamp> clock = get_state(*tablet.server).clock.find_recent_clock();
+  const auto sent_entries = tablet.entries | std::views::take(tablet.sent_count);
+  const auto is_renewable = [&](const auto& held) {
+    return *clock <= held->entry.max_first_attempt;
+  };
+  if (!clock || !std::ranges::all_of(sent_entries, is_renewable)) return;
+  tablet.renewal_time = now;
+  for (const auto& held : sent_entries)
+    held->entry.first_attempt = std::max(held->entry.first_attempt, *clock);
+  for (const auto build : tablet.builds) {
+    rpc_client_.send_message(
+        build->server->address, kRenewBuildMethod,
+        encode_message(BuildRequest{routes_->tablets[build->tablet_index]->id, build->id,
+                                    session_.get_client_id(), sent_entries.back()->entry.sequence,
+                                    *clock}));
+  }
 }
 
 void FileLoadSender::add_to_build(uint32_t tablet_index, RemoteServer& server, HeldEntry& held,
@@ -228,7 +274,7 @@ void FileLoadSender::add_to_build(uint32_t tablet_index, RemoteServer& server, H
   auto& builds = tablets_[tablet_index].builds;
   auto found = std::ranges::find(builds, build_id, [](const auto build) { return build->id; });
   if (found == builds.end()) {
-    // The leader has sealed the earlier ones.
+    // The builder has sealed the earlier ones.
     for (const auto build : builds) request_seal(*build);
     const auto build = open_builds_.insert(open_builds_.end(), {tablet_index, build_id, &server});
     found = builds.insert(builds.end(), build);
@@ -273,16 +319,16 @@ void FileLoadSender::finish_build(std::list<AwaitedBuild>::iterator build,
     }
     tablet.sent_count -= std::erase_if(tablet.entries, is_in_build);
   } else {
+    if (!tablet.has_failed) ++tablet.resend_count;
     // Unlike a write, a build does not depend on the call.
-    const bool is_ambiguous = record_failure(tablet_index, *server, response) || !response;
+    const bool is_ambiguous = record_failure(tablet_index, response) || !response;
     for (const auto& held : tablet.entries | std::views::filter(is_in_build))
       held->entry.is_ambiguous |= is_ambiguous;
   }
   advance_tablet(tablet_index);
 }
 
-bool FileLoadSender::record_failure(uint32_t tablet_index, RemoteServer& server,
-                                    const Result<LoadResponse>& response) {
+bool FileLoadSender::record_failure(uint32_t tablet_index, const Result<LoadResponse>& response) {
   TabletState& tablet = tablets_[tablet_index];
   if (!std::exchange(tablet.has_failed, true)) ++tablet.resend_count;
   if (!response || !response->failure) {
@@ -290,12 +336,11 @@ bool FileLoadSender::record_failure(uint32_t tablet_index, RemoteServer& server,
     return response || response.error().code != ErrorCode::kUnavailable;
   }
   const ErrorCode code = response->failure->error.code;
-  if (code == ErrorCode::kNotLeader) {
-    context_.router.handle_failure(*routes_->tablets[tablet_index], server, *response->failure, 0s);
-  }
+  if (code == ErrorCode::kNotFound)
+    context_.router.refresh_table(*routes_->tablets[tablet_index]->table, kRefreshInterval);
   tablet.must_return_entries |=
-      tablet.resend_count > kMaxResendCount ||
-      (code != ErrorCode::kNotLeader && code != ErrorCode::kReplicaLagging);
+      tablet.resend_count > (tablet.return_count == 0 ? kMaxResendCount : kMaxLaterResendCount) ||
+      (code != ErrorCode::kNotFound && code != ErrorCode::kReplicaLagging);
   return code == ErrorCode::kOutcomeUnknown;
 }
 

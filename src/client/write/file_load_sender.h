@@ -1,4 +1,4 @@
-// Sends the entries of a load to the builds of their leaders, and keeps them until those have
+// Sends the entries of a load to the builds of their tablets, and keeps them until those have
 // applied. docs/internals/loads.md describes the protocol.
 #pragma once
 
@@ -12,16 +12,17 @@
 #include "client/snapshot/cluster_clock.h"
 #include "client/write.h"
 #include "client/write/bulk_entry.h"
+#include "client/write/send_window.h"
 #include "protocol/load_protocol.h"
 
 namespace nyala::client_internal {
 
 struct Context;
 
-/// It handles only a change of the leader by itself. After any other failure, it waits for the
-/// tablet's calls, gives the tablet's entries back in order, and takes none for some seconds.
-/// Destruction ends the calls, and the builds that have not started then omit the entries.
-/// Thread ownership: the event loop.
+/// After a failure it waits for the tablet's calls, and sends its entries again a few times. If
+/// that cannot help, it gives them back in order, and takes none for some seconds. Destruction ends
+/// the calls, and the builds that have not started then omit the entries. Thread ownership: the
+/// event loop.
 class FileLoadSender {
  public:
   /// None runs inside a call of this object.
@@ -41,7 +42,7 @@ class FileLoadSender {
   void add_entry(uint32_t tablet_index, BulkEntry entry, uint32_t schema_version);
   /// While set, the tablet's entries wait, because earlier ordinary writes are unfinished.
   void set_blocked(uint32_t tablet_index, bool is_blocked);
-  /// Asks the leaders not to wait for more rows, until the next add_entry of each tablet.
+  /// Asks the builders not to wait for more rows, until the next add_entry of each tablet.
   void flush_entries();
 
   bool is_idle() const { return entry_count_ == 0; }
@@ -51,11 +52,14 @@ class FileLoadSender {
   size_t get_uncompressed_bytes() const { return uncompressed_bytes_; }
 
  private:
+  /// A builder answers at once while it has memory, so this is the queue on the links.
+  static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(15);
+
   struct HeldEntry {
     /// Its operations are empty while they are being compressed.
     BulkEntry entry;
     uint32_t schema_version = 0;
-    /// Set once a leader has accepted the last attempt.
+    /// Set once a builder has accepted the last attempt.
     BuildId build_id;
   };
 
@@ -73,8 +77,9 @@ class FileLoadSender {
     /// In order. The first `sent_count` are in calls or builds, or have failed there.
     std::deque<std::shared_ptr<HeldEntry>> entries;
     size_t sent_count = 0;
-    /// Of the entries that are sent.
+    /// The builder. It changes only while no entry is sent.
     RemoteServer* server = nullptr;
+    MonotonicTime renewal_time;
     size_t row_call_count = 0;
     std::vector<std::list<AwaitedBuild>::iterator> builds;
     bool is_queued = false;
@@ -95,12 +100,15 @@ class FileLoadSender {
     ClusterClock clock;
     /// The tablets with is_queued.
     std::deque<uint32_t> tablet_indexes;
-    size_t in_flight_bytes = 0;
+    /// For the entries that it has not accepted yet.
+    SendWindow window{kMaxQueueDelay};
     size_t call_count = 0;
     bool is_probing = false;
     MonotonicTime last_response_time;
   };
 
+  /// Spreads the tablets evenly, and in the same way as every client with the same routes.
+  void choose_builders();
   void finish_compression(uint32_t tablet_index, HeldEntry& held, std::string compressed);
   ServerState& get_state(const RemoteServer& server);
   bool can_send_entry(const TabletState& tablet) const;
@@ -114,12 +122,13 @@ class FileLoadSender {
   /// Fetches the server's clock. Without a response in time, all its calls fail.
   void probe_server(RemoteServer& server);
   void check_servers();
+  /// Keeps the sent entries within their retry window, however long their builds wait.
+  void renew_builds(TabletState& tablet);
   void add_to_build(uint32_t tablet_index, RemoteServer& server, HeldEntry& held, BuildId build_id);
   void finish_build(std::list<AwaitedBuild>::iterator build, const Result<LoadResponse>& response);
   void request_seal(AwaitedBuild& build);
   /// Returns true if the failure leaves the outcome unknown.
-  bool record_failure(uint32_t tablet_index, RemoteServer& server,
-                      const Result<LoadResponse>& response);
+  bool record_failure(uint32_t tablet_index, const Result<LoadResponse>& response);
   void recover_tablet(uint32_t tablet_index);
   void remove_entry(const HeldEntry& held);
 

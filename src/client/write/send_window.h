@@ -16,8 +16,12 @@ class SendWindow {
  public:
   static constexpr size_t kMinBytes = 64 << 10;
   static constexpr size_t kMaxBytes = 16 << 20;
-  /// The latency that is tolerated in addition to 5/4 of the lowest one.
+  /// For writes that are answered after their commit.
   static constexpr Duration kMaxQueueDelay = std::chrono::milliseconds(100);
+
+  SendWindow() = default;
+  /// `max_queue_delay` is the latency that is tolerated in addition to 5/4 of the lowest one.
+  explicit SendWindow(Duration max_queue_delay) : max_queue_delay_(max_queue_delay) {}
 
   /// A write may exceed the remaining capacity.
   bool has_capacity() const { return in_flight_bytes_ < size_bytes_; }
@@ -30,7 +34,7 @@ class SendWindow {
     min_latency_ = std::min(min_latency_, now - start_time);
     // An earlier write says nothing about the present size.
     if (start_time < last_decrease_time_) return;
-    if (now - start_time > min_latency_ * 5 / 4 + kMaxQueueDelay) {
+    if (now - start_time > min_latency_ * 5 / 4 + max_queue_delay_) {
       size_bytes_ = doubling_limit_bytes_ = std::max(kMinBytes, size_bytes_ * 2 / 3);
       last_decrease_time_ = now;
       return;
@@ -42,6 +46,7 @@ class SendWindow {
   }
 
  private:
+  Duration max_queue_delay_ = kMaxQueueDelay;
   size_t size_bytes_ = kMinBytes;
   size_t doubling_limit_bytes_ = kMaxBytes;
   size_t in_flight_bytes_ = 0;

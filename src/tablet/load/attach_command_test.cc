@@ -59,7 +59,7 @@ class AttachCommandTest : public testing::Test {
 
   /// The file has one write.
   AttachCommand write_file(WriteIdentity identity, int64_t first_key, int64_t end_key) {
-    const LoadFileId id{add_duration(now_, 1min), ++last_nonce_};
+    const LoadFileId id{add_duration(now_, 1min), last_nonce_ += 2};
     LoadFiles& files = *state_->get_load_files();
     check_ok(files.prepare_file(0));
     const auto writer = LoadFileWriter::create_writer(*storage_, *state_->get_descriptor()->schema,
@@ -67,7 +67,7 @@ class AttachCommandTest : public testing::Test {
     writer->add_write(encode_rows(OperationKind::kInsert, first_key, end_key));
     while (!check_ok(writer->run_step())) {
     }
-    return {id, 1, {{identity, static_cast<uint32_t>(end_key - first_key)}}};
+    return {id, now_, 1, {{identity, static_cast<uint32_t>(end_key - first_key)}}};
   }
 
   LogEntry make_entry(const TabletCommand& command, Duration delay = 1ms) {
@@ -107,6 +107,21 @@ TEST_F(AttachCommandTest, gives_a_retry_the_result_of_the_file) {
   const CommandReply retry = check_ok(apply_command(WriteCommand{identity, 1, operations}));
   EXPECT_EQ(retry.commit_timestamp, timestamp);
   EXPECT_EQ(retry.outcomes, RowOutcomes(3, RowOutcome::kInserted));
+}
+
+TEST_F(AttachCommandTest, gives_a_repeated_command_its_first_result_without_the_file) {
+  const AttachCommand attached = write_file(make_identity(1), 0, 3);
+  const Timestamp timestamp = check_ok(apply_command(attached)).commit_timestamp;
+  const AttachCommand rejected = write_file(make_identity(3), 2, 5);
+  ASSERT_FALSE(apply_command(rejected));
+  const std::string deletion = encode_rows(OperationKind::kDelete, 2, 3);
+  check_ok(apply_command(WriteCommand{make_identity(2), 1, deletion}));
+  check_ok(state_->begin_flush().run_flush());
+  reopen_state();
+  ASSERT_EQ(count_files(), 0);
+  EXPECT_EQ(check_ok(apply_command(attached)).commit_timestamp, timestamp);
+  EXPECT_EQ(apply_command(rejected).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(apply_command(attached, 2 * kRetryWindow).error().code, ErrorCode::kOutcomeUnknown);
 }
 
 TEST_F(AttachCommandTest, rejects_a_file_unless_each_write_would_insert_its_rows) {

@@ -7,9 +7,12 @@ namespace nyala {
 namespace {
 
 /// A job that takes longer fails, and a file that no entry names is removed after this time.
-constexpr Duration kFileLifetime = std::chrono::minutes(1);
+constexpr Duration kFileLifetime = std::chrono::minutes(5);
 /// The writes that one step decompresses and validates.
 constexpr size_t kStepBytes = 4 << 20;
+/// Each change of the configuration needs another distribution, once this replica knows of it.
+constexpr uint32_t kMaxDistributionCount = 5;
+constexpr Duration kRedistributionDelay = std::chrono::milliseconds(200);
 
 }  // namespace
 
@@ -25,22 +28,20 @@ BuildJob::BuildJob(const BuildContext& context, Tablet& tablet, std::vector<Load
     : context_(context),
       tablet_id_(tablet.get_tablet_id()),
       store_id_(tablet.get_store()->get_instance_id()),
-      term_(tablet.get_replica().get_term()),
       descriptor_(tablet.get_descriptor()),
       load_files_(tablet.get_load_files()),
-      configuration_(tablet.get_replica().get_status().configuration),
       callbacks_(std::move(callbacks)),
       writes_(std::move(writes)),
       command_{.file_id = {add_duration(context.target.host.read_clock(), kFileLifetime),
                            context.environment.get_random().draw_uint64()},
                .schema_version = descriptor_->schema->version},
-      file_{tablet_id_, command_.file_id} {}
+      file_{tablet_id_, command_.file_id},
+      configuration_(tablet.get_replica().get_status().configuration) {}
 
 Result<Tablet*> BuildJob::find_tablet() const {
   Tablet* tablet = context_.target.registry.find_tablet(tablet_id_);
-  if (tablet == nullptr || tablet->get_store()->get_instance_id() != store_id_ ||
-      tablet->get_replica().get_term() != term_ || !tablet->get_replica().is_leader()) {
-    return make_error(ErrorCode::kNotLeader, "the leader of tablet_id={} has changed", tablet_id_);
+  if (tablet == nullptr || tablet->get_store()->get_instance_id() != store_id_) {
+    return make_error(ErrorCode::kNotFound, "the replica of tablet_id={} has stopped", tablet_id_);
   }
   if (tablet->get_descriptor() == descriptor_) return tablet;
   return make_error(ErrorCode::kSchemaMismatch, "the schema of tablet_id={} has changed",
@@ -54,7 +55,9 @@ void BuildJob::submit_step() {
       [this, store = (*tablet)->get_store()] { return write_file(*store); },
       [self = shared_from_this()](const Result<void>& written) {
         if (!written) return self->abandon_file(written.error());
-        self->file_.file ? self->distribute_file() : self->submit_step();
+        if (self->file_.size_bytes == 0) return self->submit_step();
+        std::exchange(self->callbacks_.on_built, nullptr)();
+        self->distribute_file();
       });
 }
 
@@ -78,10 +81,9 @@ Result<void> BuildJob::write_file(TabletStore& store) {
   ASSIGN_OR_RETURN(const bool has_new_keys, store.check_load_file(load_files_->get_path(file_.id)));
   if (!has_new_keys) return make_error(ErrorCode::kConflict, "a key of the load file is in use");
   RETURN_IF_ERROR(load_files_->commit_built_file());
-  ASSIGN_OR_RETURN(std::shared_ptr<File> file, load_files_->open_file(file_.id));
+  ASSIGN_OR_RETURN(const std::shared_ptr<File> file, load_files_->open_file(file_.id));
   ASSIGN_OR_RETURN(file_.size_bytes, file->get_size());
   ASSIGN_OR_RETURN(file_.hash, LoadFiles::hash_file(*file));
-  file_.file = std::move(file);
   return {};
 }
 
@@ -108,55 +110,51 @@ Result<void> BuildJob::add_write(LoadRowsRequest write) {
 }
 
 void BuildJob::distribute_file() {
-  std::exchange(callbacks_.on_built, nullptr)();
-  if (const Result<Tablet*> tablet = find_tablet(); !tablet) return abandon_file(tablet.error());
-  context_.transfer.distribute_file(
-      std::move(file_), configuration_.members, [self = shared_from_this()](Result<void> result) {
-        if (!result) {
-          return self->abandon_file(
-              {ErrorCode::kUnavailable,
-               fmt::format("a member has not received the load file: {}", result.error())});
-        }
-        self->context_.target.timestamps.admit_write(
-            {}, [] { return false; }, std::bind_front(&BuildJob::propose_command, self));
-      });
-}
-
-void BuildJob::propose_command(Result<void> admitted) {
-  if (!admitted) return abandon_file({ErrorCode::kUnavailable, admitted.error().message});
   const Result<Tablet*> tablet = find_tablet();
   if (!tablet) return abandon_file(tablet.error());
-  Replica& replica = (*tablet)->get_replica();
-  // A member that is added after the entry starts from a checkpoint of one that has the file.
-  if (const ReplicaStatus status = replica.get_status();
-      status.has_pending_configuration || status.configuration.index != configuration_.index) {
-    return abandon_file({ErrorCode::kUnavailable, "the members have changed"});
-  }
-  const Result<void> proposed = (*tablet)->propose_command(
-      encode_command(command_), std::bind_front(&BuildJob::finish_command, shared_from_this()));
-  if (!proposed) abandon_file(proposed.error());
+  configuration_ = (*tablet)->get_replica().get_status().configuration;
+  ++distribution_count_;
+  context_.transfer.distribute_file(
+      file_, configuration_.members,
+      std::bind_front(&BuildJob::propose_command, shared_from_this()));
 }
 
-void BuildJob::finish_command(const CommandResult& result) {
-  if (!result) return callbacks_.on_done(std::unexpected(result.error()));
-  TimestampSource& timestamps = context_.target.timestamps;
-  // See WriteService::has_single_voter.
-  timestamps.wait_until_issued(
-      result->commit_timestamp,
-      configuration_.count_voters() == 1 ? timestamps.start_fetch() : FetchNumber{},
-      [self = shared_from_this(),
-       timestamp = result->commit_timestamp](const Result<void>& issued) {
-        if (issued) return self->callbacks_.on_done(timestamp);
-        self->callbacks_.on_done(
-            make_error(ErrorCode::kOutcomeUnknown, "{}", issued.error().message));
-      });
+void BuildJob::propose_command(const Result<void>& distributed) {
+  if (!distributed) {
+    const bool is_disk_full = distributed.error().code == ErrorCode::kDiskFull;
+    return abandon_file(
+        {is_disk_full ? ErrorCode::kDiskFull : ErrorCode::kReplicaLagging,
+         fmt::format("a member has not received the load file: {}", distributed.error())});
+  }
+  for (const Member& member : configuration_.members) file_.holder_ids.insert(member.server_id);
+  if (!has_unknown_attempt_) command_.first_attempt = context_.target.host.read_clock();
+  for (AttachedWrite& write : command_.writes) callbacks_.renew_identity(write.identity);
+  context_.proposer.propose_attach(tablet_id_, configuration_, command_,
+                                   std::bind_front(&BuildJob::finish_command, shared_from_this()));
+}
+
+void BuildJob::finish_command(AttachResult result) {
+  auto& [commit_timestamp, has_unknown_attempt] = result;
+  has_unknown_attempt_ |= has_unknown_attempt;
+  if (commit_timestamp || commit_timestamp.error().code == ErrorCode::kConflict)
+    return callbacks_.on_done(std::move(commit_timestamp));
+  if (commit_timestamp.error().code != ErrorCode::kReplicaLagging ||
+      distribution_count_ == kMaxDistributionCount) {
+    return abandon_file(std::move(commit_timestamp).error());
+  }
+  context_.target.loop.start_timer(kRedistributionDelay * distribution_count_,
+                                   std::bind_front(&BuildJob::distribute_file, shared_from_this()));
 }
 
 void BuildJob::abandon_file(Error error) {
   writer_.reset();
   writes_.clear();
   if (callbacks_.on_built) std::exchange(callbacks_.on_built, nullptr)();
-  context_.transfer.remove_file(tablet_id_, command_.file_id, configuration_.members);
+  if (has_unknown_attempt_) {
+    error.code = ErrorCode::kOutcomeUnknown;
+  } else {
+    context_.transfer.remove_file(tablet_id_, command_.file_id, configuration_.members);
+  }
   callbacks_.on_done(std::unexpected(std::move(error)));
 }
 

@@ -40,6 +40,12 @@ std::vector<LoadBuild::Participant::Waiter> LoadBuild::remove_client(ClientId cl
   return removed ? std::move(removed.mapped().waiters) : std::vector<Participant::Waiter>();
 }
 
+void LoadBuild::renew_identity(WriteIdentity& identity) const {
+  const Participant& participant = participants.at(identity.client_id);
+  if (identity.sequence <= participant.last_renewed_sequence)
+    identity.first_attempt = std::max(identity.first_attempt, participant.renewed_first_attempt);
+}
+
 bool LoadBuild::is_seal_requested(MonotonicTime now) const {
   size_t requested_bytes = 0;
   for (const Participant& participant : participants | std::views::values)

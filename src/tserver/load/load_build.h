@@ -1,4 +1,4 @@
-// The writes that a leader collects for one load file.
+// The writes that a builder collects for one load file.
 #pragma once
 
 #include <map>
@@ -30,11 +30,16 @@ struct LoadBuild {
     std::vector<Waiter> waiters;
     /// Without one of those, it counts as waiting until then.
     MonotonicTime await_deadline;
+    /// From the last call of kRenewBuildMethod.
+    uint64_t last_renewed_sequence = 0;
+    Timestamp renewed_first_attempt;
   };
 
   void add_write(LoadRowsRequest write, MonotonicTime now);
   /// Removes the client's writes, and returns its waiters.
   std::vector<Participant::Waiter> remove_client(ClientId client_id);
+  /// Requires that the write's client is a participant.
+  void renew_identity(WriteIdentity& identity) const;
   /// True if the clients that have requested a seal have half of the bytes, or if one has and no
   /// write has arrived for some time.
   bool is_seal_requested(MonotonicTime now) const;

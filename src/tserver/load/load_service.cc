@@ -1,11 +1,11 @@
 #include "tserver/load/load_service.h"
 
 #include <spdlog/spdlog.h>
-#include "storage/format/compression.h"
 
 #include <ranges>
 
 #include "common/version_gate.h"
+#include "storage/format/compression.h"
 
 namespace nyala {
 namespace {
@@ -13,8 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 100ms;
-/// With the job, this must leave a write much of its kRetryWindow.
-constexpr Duration kMaxOpenDuration = kRetryWindow / 3;
+/// Bounds the time for which the rows of a slow load are invisible.
+constexpr Duration kMaxOpenDuration = 40s;
 /// From the first response that names a build to the client's await.
 constexpr Duration kAwaitTimeout = 5s;
 constexpr Duration kResultLifetime = 10s;
@@ -24,23 +24,10 @@ constexpr size_t kMaxBuildWriteCount = 16'384;
 /// build waits until it has the age of kMaxOpenDuration.
 constexpr size_t kDelayMergeBacklog = 24;
 
-/// A leader has lagging members for a moment after each election, and after each stall of one.
+/// A member counts as down for a moment after each stall.
 constexpr Duration kMaxMemberWait = 3s;
-
-Result<void> check_leader(const Tablet* tablet) {
-  if (tablet == nullptr || !tablet->get_replica().is_leader())
-    return make_error(ErrorCode::kNotLeader, "this server does not lead the tablet");
-  // The successors of a split would not get the file.
-  if (tablet->get_summary().close_time == kMaxTimestamp && !tablet->is_split_expected()) return {};
-  return make_error(ErrorCode::kUnavailable, "tablet_id={} is closing", tablet->get_tablet_id());
-}
-
-/// False if a file could not reach every member at present.
-bool are_members_ready(const Tablet& leader) {
-  const ReplicaStatus status = leader.get_replica().get_status();
-  return leader.has_applied_earlier_terms() && !status.has_pending_configuration &&
-         std::ranges::all_of(status.progress, &MemberProgress::is_caught_up);
-}
+/// See has_transfer_backlog.
+constexpr uint64_t kMaxPendingFileBytes = 64 << 20;
 
 Error make_resend_error(std::string_view reason) {
   return {ErrorCode::kReplicaLagging, fmt::format("the write must be sent again: {}", reason)};
@@ -57,7 +44,8 @@ LoadLimits choose_load_limits(const MemoryBudget& budget, const StorageOptions& 
           .max_running_bytes = limit_bytes / 16,
           .min_build_bytes = min_build_bytes,
           .max_build_bytes = limit_bytes / 32,
-          .max_build_row_count = block_count * storage.rows_per_block};
+          .max_build_row_count = block_count * storage.rows_per_block,
+          .chunk_bytes = std::min<size_t>(limit_bytes / 1024, LoadFileTransfer::kMaxChunkBytes)};
 }
 
 LoadService::LoadService(Environment& environment, RpcServer& rpc_server,
@@ -68,10 +56,12 @@ LoadService::LoadService(Environment& environment, RpcServer& rpc_server,
       budget_(budget),
       metrics_(metrics),
       limits_(limits),
-      transfer_(environment, rpc_server, target.registry, server_id),
-      context_{environment, target, storage, transfer_},
+      server_id_(server_id),
+      transfer_(environment, rpc_server, target.registry, server_id, limits.chunk_bytes),
+      proposer_(environment, rpc_server, target),
+      context_{environment, target, storage, transfer_, proposer_},
       attached_rows_(get_counter(environment.get_metrics(), "nyala_load_attached_rows_total",
-                                 "Rows of loads that this leader has written as files.")),
+                                 "Rows of loads that this server has written as files.")),
       returned_rows_(get_counter(environment.get_metrics(), "nyala_load_returned_rows_total",
                                  "Rows of failed builds, which their clients must send again.")) {
   rpc_server.register_handler(kLoadRowsMethod, PeerRole::kReadWrite,
@@ -80,16 +70,14 @@ LoadService::LoadService(Environment& environment, RpcServer& rpc_server,
                               std::bind_front(&LoadService::handle_await, this));
   rpc_server.register_handler(kSealBuildMethod, PeerRole::kReadWrite,
                               std::bind_front(&LoadService::handle_seal, this));
+  rpc_server.register_handler(kRenewBuildMethod, PeerRole::kReadWrite,
+                              std::bind_front(&LoadService::handle_renewal, this));
 }
 
 void LoadService::send_response(const RpcResponder& responder, TabletId tablet_id, BuildId build_id,
                                 const Result<Timestamp>& result) const {
   LoadResponse response{context_.target.host.read_clock(), build_id, result.value_or({})};
-  if (!result) {
-    const Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
-    response.failure = make_tablet_error(
-        tablet_id, result.error(), tablet ? tablet->get_replica().get_leader_hint() : LeaderHint{});
-  }
+  if (!result) response.failure = {tablet_id, result.error()};
   responder.send_response(encode_message(response));
 }
 
@@ -120,13 +108,15 @@ Result<void> LoadService::check_write(const Tablet& tablet, const LoadRowsReques
   RETURN_IF_ERROR(budget_.check_pinned_bytes());
   const TabletDescriptor& descriptor = *tablet.get_descriptor();
   const uint32_t version = request.write.schema_version;
-  if (version > descriptor.schema->version || version < descriptor.min_write_version) {
+  if (version > descriptor.schema->version)
+    return std::unexpected(make_resend_error("the builder lacks its schema version"));
+  if (version < descriptor.min_write_version) {
     return make_error(ErrorCode::kSchemaMismatch,
                       "the tablet has schema version {} and the write has version {}",
                       descriptor.schema->version, version);
   }
   if (context_.target.host.is_disk_full())
-    return make_error(ErrorCode::kDiskFull, "the disk of the leader is full");
+    return make_error(ErrorCode::kDiskFull, "the disk of the builder is full");
   if (held_bytes_ > limits_.max_held_bytes / 2 * 3 ||
       request.size_bytes > limits_.max_build_bytes) {
     return make_error(ErrorCode::kResourceExhausted,
@@ -136,20 +126,35 @@ Result<void> LoadService::check_write(const Tablet& tablet, const LoadRowsReques
   return {};
 }
 
+bool LoadService::are_members_ready(const Tablet& tablet) const {
+  const ReplicaStatus status = tablet.get_replica().get_status();
+  const std::vector<PeerStatus> peers = context_.target.host.get_peers();
+  const auto is_ready = [&](const Member& member) {
+    const auto peer = std::ranges::find(peers, member.server_id, &PeerStatus::server_id);
+    return member.server_id == server_id_ ||
+           (peer != peers.end() && peer->is_alive && !peer->is_disk_full);
+  };
+  return !status.has_pending_configuration && status.configuration.has_voter(server_id_) &&
+         std::ranges::all_of(status.configuration.members, is_ready);
+}
+
+bool LoadService::has_transfer_backlog(const Tablet& tablet) const {
+  const Configuration configuration = tablet.get_replica().get_status().configuration;
+  return std::ranges::any_of(configuration.members, [&](const Member& member) {
+    return transfer_.get_pending_bytes(member.server_id) >= kMaxPendingFileBytes;
+  });
+}
+
 Result<BuildId> LoadService::add_write(LoadRowsRequest request) {
   const TabletId tablet_id = request.write.tablet_id;
   const Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
-  RETURN_IF_ERROR(check_leader(tablet));
+  RETURN_IF_ERROR(check_loadable_tablet(tablet));
   RETURN_IF_ERROR(check_write(*tablet, request));
   if (!tablets_.contains(tablet_id) && !are_members_ready(*tablet))
     return std::unexpected(make_resend_error("a member is not ready"));
-  const Term term = tablet->get_replica().get_term();
-  TabletBuilds& state = tablets_.try_emplace(tablet_id, term).first->second;
-  if (state.builds.empty() && state.term != term) state = {term};
-  if (state.term != term ||
-      (!state.builds.empty() && state.builds.back().descriptor != tablet->get_descriptor())) {
+  TabletBuilds& state = tablets_[tablet_id];
+  if (!state.builds.empty() && state.builds.back().descriptor != tablet->get_descriptor())
     return std::unexpected(make_resend_error("the earlier builds are about to fail"));
-  }
   const WriteIdentity& identity = request.write.identity;
   const auto last = state.last_sequences.find(identity.client_id);
   const uint64_t last_sequence = last != state.last_sequences.end() ? last->second : 0;
@@ -239,6 +244,17 @@ void LoadService::handle_seal(const SharedBytes& encoded, const RpcResponder& re
   start_jobs();
 }
 
+void LoadService::handle_renewal(const SharedBytes& encoded, const RpcResponder& responder) {
+  const Result<BuildRequest> request = decode_message<BuildRequest>(encoded);
+  if (!request) return responder.send_error(request.error());
+  responder.send_response({});
+  LoadBuild* build = find_build(*request);
+  if (build == nullptr) return;
+  LoadBuild::Participant& participant = build->participants.at(request->client_id);
+  participant.last_renewed_sequence = request->last_sequence;
+  participant.renewed_first_attempt = request->first_attempt;
+}
+
 void LoadService::poll_builds() {
   const MonotonicTime now = context_.target.loop.get_monotonic_time();
   for (auto& [tablet_id, state] : tablets_) {
@@ -246,12 +262,10 @@ void LoadService::poll_builds() {
     const Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
     LoadBuild& build = state.builds.back();
     if (std::exchange(state.is_delayed, false)) ready_tablets_.push_back(tablet_id);
-    if (tablet == nullptr || !tablet->get_replica().is_leader() ||
-        tablet->get_replica().get_term() != state.term) {
-      fail_builds(tablet_id, {ErrorCode::kNotLeader, "the leader has changed"});
+    if (const Result<void> valid = check_loadable_tablet(tablet); !valid) {
+      fail_builds(tablet_id, valid.error());
     } else if (build.is_seal_requested(now) || now - build.creation_time >= kMaxOpenDuration ||
-               build.descriptor != tablet->get_descriptor() || tablet->is_split_expected() ||
-               tablet->get_summary().close_time != kMaxTimestamp ||
+               build.descriptor != tablet->get_descriptor() ||
                std::ranges::none_of(build.participants | std::views::values,
                                     [&](const auto& client) { return client.is_waiting(now); })) {
       seal_build(tablet_id, build);
@@ -323,7 +337,7 @@ void LoadService::start_job(TabletId tablet_id, TabletBuilds& state) {
   remove_absent_clients(tablet_id, state);
   LoadBuild& build = state.builds.front();
   Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
-  if (const Result<void> valid = check_leader(tablet); !valid)
+  if (const Result<void> valid = check_loadable_tablet(tablet); !valid)
     return fail_builds(tablet_id, valid.error());
   if (tablet->get_descriptor() != build.descriptor)
     return fail_builds(tablet_id, {ErrorCode::kSchemaMismatch, "the schema has changed"});
@@ -336,8 +350,10 @@ void LoadService::start_job(TabletId tablet_id, TabletBuilds& state) {
     if (state.is_delayed) return;
     return fail_builds(tablet_id, {ErrorCode::kUnavailable, "a member is not ready"});
   }
-  state.is_delayed = tablet->get_store()->get_status().merge_backlog >= kDelayMergeBacklog &&
-                     now - build.creation_time < kMaxOpenDuration;
+  build.member_deadline.reset();
+  state.is_delayed = has_transfer_backlog(*tablet) ||
+                     (tablet->get_store()->get_status().merge_backlog >= kDelayMergeBacklog &&
+                      now - build.creation_time < kMaxOpenDuration);
   if (state.is_delayed) return;
   state.is_running = true;
   ++running_count_;
@@ -350,7 +366,8 @@ void LoadService::start_job(TabletId tablet_id, TabletBuilds& state) {
     start_jobs();
   };
   BuildJob::start_job(context_, *tablet, std::exchange(build.writes, {}),
-                      {on_built, std::bind_front(&LoadService::finish_job, this, tablet_id)});
+                      {on_built, std::bind_front(&LoadBuild::renew_identity, &build),
+                       std::bind_front(&LoadService::finish_job, this, tablet_id)});
 }
 
 void LoadService::finish_job(TabletId tablet_id, const Result<Timestamp>& result) {

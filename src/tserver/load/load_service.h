@@ -20,6 +20,8 @@ struct LoadLimits {
   size_t min_build_bytes = 0;
   size_t max_build_bytes = 0;
   size_t max_build_row_count = 0;
+  /// Of a transfer.
+  size_t chunk_bytes = 0;
 };
 
 LoadLimits choose_load_limits(const MemoryBudget& budget, const StorageOptions& storage,
@@ -39,8 +41,6 @@ class LoadService {
 
  private:
   struct TabletBuilds {
-    /// In which the server led at the first write.
-    Term term;
     /// Only the last may be open, and only the first may be running.
     std::list<LoadBuild> builds;
     bool is_running = false;
@@ -65,8 +65,13 @@ class LoadService {
   void handle_rows(const SharedBytes& encoded, RpcResponder responder);
   void handle_await(const SharedBytes& encoded, RpcResponder responder);
   void handle_seal(const SharedBytes& encoded, const RpcResponder& responder);
+  void handle_renewal(const SharedBytes& encoded, const RpcResponder& responder);
   Result<BuildId> add_write(LoadRowsRequest request);
   Result<void> check_write(const Tablet& tablet, const LoadRowsRequest& request) const;
+  /// False if a file could not reach every member at present.
+  bool are_members_ready(const Tablet& tablet) const;
+  /// True while a member has so many files to fetch that another one would only wait.
+  bool has_transfer_backlog(const Tablet& tablet) const;
   LoadBuild* find_build(const BuildRequest& request);
   void send_response(const RpcResponder& responder, TabletId tablet_id, BuildId build_id,
                      const Result<Timestamp>& result) const;
@@ -89,7 +94,9 @@ class LoadService {
   const MemoryBudget& budget_;
   TabletServerMetrics& metrics_;
   const LoadLimits limits_;
+  const ServerId server_id_;
   LoadFileTransfer transfer_;
+  AttachProposer proposer_;
   const BuildContext context_;
   prometheus::Counter& attached_rows_;
   prometheus::Counter& returned_rows_;

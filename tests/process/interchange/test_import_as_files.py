@@ -1,4 +1,4 @@
-"""With load files enabled, a large import or restore attaches files, which every reader sees."""
+"""A large import or restore attaches files, which every reader sees."""
 
 from process.interchange.table_helpers import make_table_name
 from support.cluster_control import sum_server_counter
@@ -14,18 +14,7 @@ def make_rows(first_id, end_id, prefix):
     return "id,code\n" + "".join(f"{id},{prefix}-{id:0100}\n" for id in range(first_id, end_id))
 
 
-def test_import_logs_rows_by_default(cluster, connection, write_file):
-    table = make_table_name()
-    connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, code text) WITH (tablets = 2)")
-    attached_count = count_attached_rows(cluster)
-    cluster.run_command("import", table, write_file("rows.csv", make_rows(0, ROW_COUNT, "old")))
-    assert count_attached_rows(cluster) == attached_count
-    assert connection.execute(f"SELECT count(*) FROM {table}").fetchone() == (ROW_COUNT,)
-    connection.execute(f"DROP TABLE {table}")
-
-
-def test_readers_see_attached_rows(cluster, connection, write_file, tmp_path, monkeypatch):
-    monkeypatch.setenv("NYALA_EXPERIMENTAL_LOAD_FILES", "1")
+def test_readers_see_attached_rows(cluster, connection, write_file, tmp_path):
     table = make_table_name()
     connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, code text) WITH (tablets = 2)")
     connection.execute(f"CREATE INDEX ON {table} (code)")

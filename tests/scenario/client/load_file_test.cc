@@ -202,24 +202,117 @@ TEST_F(LoadFileTest, copies_the_file_of_an_entry_that_no_flush_covers) {
   expect_counts(make_counts(0, 1000, 1));
 }
 
-// The leader stops at each phase in turn: collecting, building, copying, committing and answering.
-TEST_F(LoadFileTest, applies_each_row_once_whenever_the_leader_loses_power) {
+// Each member stops at each phase: collecting, building, copying, committing and answering.
+TEST_F(LoadFileTest, applies_each_row_once_whenever_a_member_loses_power) {
   start_cluster(make_count_table(1));
   int64_t end_key = 0;
-  for (Duration delay = 0s; delay < 40ms; delay += 1ms, end_key += 1000) {
-    Loader& loader = start_loader();
-    load_rows(loader, make_increments(end_key, end_key + 1000));
-    loader.sender->flush_rows();
-    SimulatedNode& leader = find_leader(0);
-    get_simulation().run_for(delay);
-    leader.get_machine().cut_power();
-    finish_load(loader);
-    check_ok(leader.start_server());
-    get_simulation().run_for(4s);
+  for (Duration delay = 0s; delay < 40ms; delay += 1ms) {
+    for (SimulatedNode& node : cluster_->get_tservers()) {
+      Loader& loader = start_loader();
+      load_rows(loader, make_increments(end_key, end_key + 1000));
+      end_key += 1000;
+      loader.sender->flush_rows();
+      get_simulation().run_for(delay);
+      node.get_machine().cut_power();
+      finish_load(loader);
+      check_ok(node.start_server());
+      get_simulation().run_for(4s);
+    }
   }
   expect_counts(make_counts(0, end_key, 1));
   EXPECT_GT(sum_metric("nyala_storage_attached_bytes_total"), 0);
   EXPECT_EQ(sum_metric("nyala_copy_sent_bytes_total"), 0);
+}
+
+TEST_F(LoadFileTest, attaches_each_row_at_its_first_attempt_on_slow_links_while_leaders_move) {
+  cluster_options_.tserver_count = 6;
+  client_options_.max_tablet_write_bytes = 16'000;
+  start_cluster(make_count_table(12));
+  constexpr int64_t kLoaderCount = 6;
+  constexpr int64_t kBatchRowCount = 4000;
+  for (int64_t index = 0; index < kLoaderCount; ++index) start_loader(/*max_file_bytes=*/300'000);
+  auto& nodes = cluster_->get_tservers();
+  for (SimulatedNode& node : nodes) get_simulation().set_bandwidth(node.get_host_name(), 1e6);
+  const double election_count = sum_metric("nyala_raft_elections_won_total");
+  Counts expected;
+  int64_t end_key = 0;
+  int64_t round_count = 0;
+  const auto move_leaders = [&] {
+    SimulatedMachine& machine = nodes[round_count++ % nodes.size()].get_machine();
+    machine.set_paused(true);
+    get_simulation().schedule_task(400ms, [&machine] { machine.set_paused(false); });
+    increment_rows(-100, 0);
+    get_simulation().run_for(400ms);
+  };
+  while (round_count < 20) {
+    for (Loader& loader : loaders_) {
+      // Random counts do not compress.
+      WriteBatch batch = make_increments(end_key, end_key + kBatchRowCount);
+      batch.rows.columns[1] = Column({});
+      for (int64_t& count : batch.rows.columns[1].extend_int64(kBatchRowCount)) {
+        count = static_cast<int64_t>(get_simulation().get_random().draw_uint64() >> 1);
+        expected.emplace_hint(expected.end(), end_key++, count);
+      }
+      load_rows(loader, batch);
+    }
+    move_leaders();
+  }
+  for (Loader& loader : loaders_) loader.sender->flush_rows();
+  move_leaders();
+  for (Loader& loader : loaders_) finish_load(loader);
+
+  EXPECT_GT(sum_metric("nyala_raft_elections_won_total") - election_count, 30);
+  EXPECT_EQ(sum_metric("nyala_load_returned_rows_total"), 0);
+  EXPECT_GT(count_attached_rows(), 0.98 * static_cast<double>(end_key));
+  for (SimulatedNode& node : nodes) get_simulation().set_bandwidth(node.get_host_name(), 0);
+  expected.merge(make_counts(-100, 0, round_count));
+  expect_counts(expected);
+}
+
+TEST_F(LoadFileTest, repeats_ambiguous_writes_after_a_delay_beyond_the_retry_window) {
+  start_cluster(make_count_table(1));
+  int64_t end_key = 0;
+  for (const bool is_attached : {true, false}) {
+    const std::string host_name = fmt::format("loader{}", loaders_.size());
+    Loader& loader = start_loader();
+    load_rows(loader, make_increments(end_key, end_key + 1000));
+    end_key += 1000;
+    get_simulation().run_for(100ms);
+    loader.sender->flush_rows();
+    get_simulation().run_for(3ms);
+    get_simulation().get_machine(host_name).set_paused(true);
+    if (is_attached) {
+      for (SimulatedNode& node : cluster_->get_tservers())
+        get_simulation().set_link_blocked(node.get_host_name(), host_name, true);
+      get_simulation().run_for(1s);
+    } else {
+      for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().kill_process();
+      for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
+    }
+    EXPECT_EQ(count_attached_rows(), is_attached ? 1000 : 0);
+    get_simulation().reset_connections(host_name);
+    get_simulation().unblock_links();
+    get_simulation().run_for(3 * kRetryWindow);
+    get_simulation().get_machine(host_name).set_paused(false);
+    finish_load(loader);
+    EXPECT_EQ(loader.sender->get_acknowledged_row_count(), 1000);
+  }
+  expect_counts(make_counts(0, end_key, 1));
+}
+
+TEST_F(LoadFileTest, attaches_builds_that_wait_for_longer_than_the_retry_window) {
+  cluster_options_.tserver.min_load_file_bytes = 100;
+  cluster_options_.tserver.storage.rows_per_block = 256;
+  cluster_options_.tserver.storage.max_rowset_row_count = 256;
+  start_cluster(make_count_table(1));
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(500ms);
+  Loader& loader = start_loader();
+  const MonotonicTime start_time = get_time();
+  load_rows(loader, make_increments(0, 10'000));
+  loader.sender->flush_rows();
+  ASSERT_TRUE(get_simulation().run_until([&] { return loader.sender->is_idle(); }, 10min));
+  EXPECT_GT(get_time() - start_time, kRetryWindow + 10s);
+  EXPECT_GT(count_attached_rows(), 9700);
 }
 
 TEST_F(LoadFileTest, keeps_acknowledged_rows_through_a_power_loss_of_all_servers) {
