@@ -33,6 +33,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Fixed against adaptive limits on copies](design/copy-throttling.md)
 - [Copyset placement](design/copyset-placement.md)
 - [Deferring the follower that no majority waits for](design/deferred-follower.md)
+- [Snapshots below the writes in flight](design/deferred-issue.md)
 - [Deferred writes, for data larger than memory](design/deferred-writes.md)
 - [Direct reads beside the kernel's cache](design/direct-reads.md)
 - [Hedging early, and followers that are ready](design/early-hedging.md)

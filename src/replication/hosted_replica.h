@@ -49,6 +49,11 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
                                     ProposalClass proposal_class) override;
   void report_applied(LogIndex index) override;
   void set_urgent(bool is_urgent) override;
+  void raise_entry_timestamp(Timestamp timestamp) override {
+    context_.clock->observe_timestamp(timestamp);
+    last_entry_timestamp_ = std::max(last_entry_timestamp_, timestamp);
+  }
+  Timestamp get_entry_timestamp() const override { return last_entry_timestamp_; }
   void suspend_delivery(LogIndex last_kept_index, Timestamp last_kept_timestamp) override;
   void resume_delivery() override;
   bool fetch_committed_entries(LogIndex first_index, LogStore::FetchCallback on_done) override;
@@ -276,7 +281,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   const std::shared_ptr<bool> callback_token_ = std::make_shared<bool>();
   std::optional<DroppedAppend> dropped_append_;
 
-  /// Of the last entry that this replica has stamped.
+  /// Of the last entry that this replica has stamped, unless raise_entry_timestamp has followed.
   Term last_entry_term_;
   Timestamp last_entry_timestamp_;
   uint64_t start_count_ = 0;

@@ -116,6 +116,12 @@ class Replica {
       SharedBytes payload, CompletionCallback on_done,
       ProposalClass proposal_class = ProposalClass::kNormal) = 0;
 
+  /// Makes this leader stamp its later entries above `timestamp`, without an effect on other
+  /// replicas.
+  virtual void raise_entry_timestamp(Timestamp timestamp) = 0;
+  /// Returns a timestamp that no entry exceeds which this replica has stamped.
+  virtual Timestamp get_entry_timestamp() const = 0;
+
   /// Reports that the entries through `index` are applied and visible to reads.
   virtual void report_applied(LogIndex index) = 0;
   /// While set, a leader sends each new commit index to all followers at once, and a follower

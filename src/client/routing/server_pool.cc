@@ -4,6 +4,7 @@
 
 #include "client/shared/shared_protocol.h"
 #include "common/version_gate.h"
+#include "protocol/deferred_issue.h"
 #include "protocol/query_protocol.h"
 #include "protocol/scan_batch_protocol.h"
 #include "protocol/transaction_protocol.h"
@@ -22,6 +23,11 @@ constexpr Duration kStallDuration = 1s;
 constexpr Duration kConditionPollInterval = 250ms;
 constexpr Duration kMaxRecentResponseAge = 3ms;
 constexpr Duration kMinRenewedConnectionSilence = 1s;
+
+bool is_write_method(RpcMethod method) {
+  return method == kWriteMethod || method == kDeferredIssueWriteMethod ||
+         method == kTransactionMethod;
+}
 
 bool is_read_method(RpcMethod method) {
   return method == kLatestSnapshotMethod || method == kScanMethod || method == kScanBatchMethod ||
@@ -68,8 +74,7 @@ RemoteServer& ServerPool::get_server(const Address& address) {
 
 RpcFence ServerPool::make_fence(RpcMethod method) const {
   const bool is_read = is_read_method(method);
-  const bool is_fenced = is_read || method == kWriteMethod || method == kTransactionMethod ||
-                         method == kCatalogPrepareMethod;
+  const bool is_fenced = is_read || is_write_method(method) || method == kCatalogPrepareMethod;
   return {is_fenced ? get_gateway_generation() : 0, is_read};
 }
 
@@ -92,7 +97,7 @@ RpcCallId ServerPool::send_call(RemoteServer& server, RpcMethod method, std::str
   }
   std::string attributed_request;
   // The ReadSettings of a scan have its origin.
-  if (method == kWriteMethod || method == kTransactionMethod || method == kRunTaskMethod) {
+  if (is_write_method(method) || method == kRunTaskMethod) {
     if (const std::optional<RequestOrigin> origin = choose_origin(std::nullopt)) {
       attributed_request.reserve(request.size() + 2 * sizeof(RequestOrigin));
       append_origin(attributed_request.append(request), *origin);

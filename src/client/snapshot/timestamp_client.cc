@@ -66,6 +66,7 @@ class TimestampClient::Impl {
   pb::TimestampRoute route;
   /// The shared client has yet to be told.
   bool has_stale_voters = false;
+  bool holds_time = false;
 
  private:
   TimestampFetcherOptions make_fetcher_options() {
@@ -85,6 +86,10 @@ class TimestampClient::Impl {
             },
         .get_route = [this]() -> const pb::TimestampRoute& { return route; },
         .list_proxies = std::bind_front(&ServerPool::list_healthy_addresses, &servers_),
+        .fill_request =
+            [this](pb::TimestampRequest& request) {
+              request.set_holds_time(std::exchange(holds_time, false));
+            },
         .on_result = std::bind_front(&Impl::adopt_result, this)};
   }
 
@@ -168,6 +173,8 @@ TimestampClient::PendingFetch TimestampClient::fetch_for_client(Timestamp min_ti
                          });
   return token;
 }
+
+void TimestampClient::hold_time() { impl_->holds_time = true; }
 
 void TimestampClient::forget_voters() {
   impl_->route.clear_voter_addresses();

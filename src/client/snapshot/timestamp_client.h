@@ -32,6 +32,8 @@ class TimestampClient {
   /// Returns the response to kSharedFetchMethod.
   [[nodiscard]] PendingFetch fetch_for_client(Timestamp min_timestamp, Duration timeout,
                                               Callback<SharedBytes> on_result);
+  /// Makes the next fetch ask the voters not to follow the time. See protocol/deferred_issue.h.
+  void hold_time();
   /// Makes the next fetch use a proxy, because the timestamp tablet has been replaced.
   void forget_voters();
 

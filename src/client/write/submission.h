@@ -98,6 +98,8 @@ struct Submission : std::enable_shared_from_this<Submission> {
   /// Each keeps that write's sequence number, and has appended its rows to row_indexes.
   std::list<std::pair<PendingWrite, std::string>> divided_writes;
   size_t unfinished_write_count = 0;
+  /// The greatest commit timestamp in its responses to kDeferredIssueWriteMethod.
+  Timestamp max_deferred_timestamp;
   std::optional<Error> last_transient_error;
   WriteResult result;
   WriteCallback on_result;

@@ -11,6 +11,7 @@
 #include "common/check.h"
 #include "common/version_gate.h"
 #include "protocol/closed_tablet_error.h"
+#include "protocol/deferred_issue.h"
 #include "protocol/removed_producer_methods.h"
 
 namespace nyala::client_internal {
@@ -32,6 +33,8 @@ constexpr Duration kMinFlushDelay = 200us;
 constexpr int kLatencySmoothingFactor = 16;
 /// Enough to try every replica and follow a hint.
 constexpr uint32_t kImmediateRetryCount = 2;
+/// A flush to fewer servers delays a read by about as much as a deferred issue delays the flush.
+constexpr size_t kMinDeferredIssueServerCount = 4;
 
 class Session : public WriteSession {
  public:
@@ -42,12 +45,7 @@ class Session : public WriteSession {
                                    const WriteOptions& options, WriteCallback on_result) override {
     return pipeline_.submit_write(state_, table, batches, options, std::move(on_result));
   }
-  void cancel_writes() override {
-    // Newest first, so that no waiting write is sent because its predecessor was cancelled.
-    while (!state_->submissions.empty()) {
-      pipeline_.cancel_submission(state_->submissions.rbegin()->second->id);
-    }
-  }
+  void cancel_writes() override { pipeline_.cancel_session(*state_); }
   ClientId get_client_id() const override { return state_->client_id; }
   size_t get_unfinished_count() const override { return state_->unreported_count; }
   const std::shared_ptr<SessionState>& get_state() const { return state_; }
@@ -252,7 +250,10 @@ void WriteList::add_write(PendingWrite& write) {
 }
 
 WritePipeline::WritePipeline(Context& context)
-    : context_(context), flush_timer_(context.scheduler), retry_timer_(context.scheduler) {}
+    : context_(context),
+      flush_timer_(context.scheduler),
+      issuer_(context, std::bind_front(&WritePipeline::schedule_report, this)),
+      retry_timer_(context.scheduler) {}
 
 std::unique_ptr<WriteSession> WritePipeline::create_session(ClientId client_id) {
   auto state = std::make_shared<SessionState>();
@@ -709,17 +710,27 @@ void WritePipeline::flush_outboxes() {
   }
   // One fetch here replaces one on each server. A blocking client may not run its loop again for
   // long, so it must send its writes now.
-  if (batches.size() <= 1 || context_.is_blocking) return send_batches(batches, {});
+  if (batches.size() <= 1 || context_.is_blocking) return send_batches(batches, {}, false);
+  // The further round trip would lower the rate of a writer that waits for each flush.
+  const bool is_pipelined = batches.size() >= kMinDeferredIssueServerCount &&
+                            (!calls_.empty() || issuer_.get_submission_count() != 0);
+  const bool defers_issue =
+      context_.environment.get_version_gate().is_feature_enabled(kDeferredIssueFeature) &&
+      (is_pipelined || context_.environment.should_inject_fault("client.defer_issue"));
+  if (defers_issue) context_.timestamps.hold_time();
   fetch_ = context_.timestamps.fetch_for_writes(
-      [this, batches = std::move(batches)](const IssuedTimestamp& issued) {
+      [this, defers_issue, batches = std::move(batches)](const IssuedTimestamp& issued) {
         fetch_.reset();
-        send_batches(batches, issued);
+        issuer_.observe_fetch(issued);
+        send_batches(batches, issued, defers_issue && issued.tablet_id);
         if (!used_outboxes_.empty()) schedule_flush(context_.scheduler.get_time());
       });
 }
 
-void WritePipeline::send_batches(const std::vector<Batch>& batches, const IssuedTimestamp& issued) {
+void WritePipeline::send_batches(const std::vector<Batch>& batches, const IssuedTimestamp& issued,
+                                 bool defers_issue) {
   request_.issued = issued;
+  min_commit_timestamp_ = defers_issue ? issuer_.choose_commit_timestamp(issued) : Timestamp();
   for (const Batch& batch : batches) {
     send_writes(*batch.server, batch.isolated, true);
     send_writes(*batch.server, batch.healthy, false);
@@ -745,7 +756,8 @@ void WritePipeline::send_writes(RemoteServer& server, const WriteList& list, boo
       std::clamp(call_latency_ * kTimeoutLatencyFactor,
                  is_isolated ? kIsolatedCallTimeout : kHealthyCallTimeout, kIsolatedCallTimeout);
   for (size_t index = 0; index < writes.size();) {
-    Call call{&server, context_.scheduler.get_time(), is_isolated, !clock};
+    Call call{&server, context_.scheduler.get_time(), is_isolated, !clock,
+              clock && min_commit_timestamp_};
     call.list.writes.reserve(writes.size() - index);
     request_.writes.clear();
     MonotonicTime deadline = call.start_time;
@@ -771,15 +783,22 @@ void WritePipeline::send_writes(RemoteServer& server, const WriteList& list, boo
     }
     if (call.list.writes.empty()) break;
     request_.max_delay = std::min(deadline - call.start_time, ServerPool::kMaxCallDuration);
-    start_call(std::move(call), clock ? encode_message(request_)
-                                      : encode_message(LatestSnapshotRequest{request_.timeout}));
+    std::string request =
+        clock ? encode_message(request_) : encode_message(LatestSnapshotRequest{request_.timeout});
+    if (call.defers_issue) {
+      std::string prefix;
+      ByteWriter(prefix).write_fixed(min_commit_timestamp_.value);
+      request.insert(0, prefix);
+    }
+    start_call(std::move(call), request);
   }
 }
 
 void WritePipeline::start_call(Call call, const std::string& request) {
   const uint64_t call_id = ++last_call_id_;
+  const RpcMethod write_method = call.defers_issue ? kDeferredIssueWriteMethod : kWriteMethod;
   context_.servers.send_call(
-      *call.server, call.is_clock_request ? kLatestSnapshotMethod : kWriteMethod, request,
+      *call.server, call.is_clock_request ? kLatestSnapshotMethod : write_method, request,
       [this, call_id](const Result<SharedBytes>& bytes) { finish_call(call_id, bytes); });
   calls_.emplace_hint(calls_.end(), call_id, std::move(call));
   if (!ticker_) ticker_.emplace(context_.scheduler, [this] { check_calls(); });
@@ -807,6 +826,11 @@ void WritePipeline::finish_call(uint64_t call_id, const Result<SharedBytes>& byt
       if (const WriteStatus status = response->results[index].status;
           status == WriteStatus::kExpired || status == WriteStatus::kRenewable) {
         context_.clock.reset_clock(response->server_clock);
+      }
+      // Nobody sees a binding, and it ends before the other writes of its flush.
+      if (call.defers_issue && !write.submission->session->is_binding) {
+        Timestamp& timestamp = write.submission->max_deferred_timestamp;
+        timestamp = std::max(timestamp, response->results[index].commit_timestamp);
       }
       handle_result(write, *call.server, response->results[index]);
     } else {
@@ -1035,7 +1059,16 @@ void WritePipeline::cancel_submission(OperationId id) {
   if (const auto found = submissions_.find(id); found != submissions_.end()) {
     ++found->second->session->request_count;
     abandon_submission(*found->second, {ErrorCode::kCancelled, "the write was cancelled"});
+  } else {
+    issuer_.cancel_submissions([&](const Submission& submission) { return submission.id == id; });
   }
+}
+
+void WritePipeline::cancel_session(SessionState& session) {
+  // Newest first, so that no waiting write is sent because its predecessor was cancelled.
+  while (!session.submissions.empty()) cancel_submission(session.submissions.rbegin()->second->id);
+  issuer_.cancel_submissions(
+      [&](const Submission& submission) { return submission.session.get() == &session; });
 }
 
 void WritePipeline::abandon_submission(Submission& submission, const Error& cause) {
@@ -1085,6 +1118,7 @@ void WritePipeline::finish_write(PendingWrite& write) {
 }
 
 void WritePipeline::finish_submission(Submission& submission) {
+  const MonotonicTime deadline = get_deadline(submission);
   submission.timeout_timer.cancel_timer();
   SessionState& session = *submission.session;
   session.submissions.erase(submission.first_sequence);
@@ -1093,11 +1127,15 @@ void WritePipeline::finish_submission(Submission& submission) {
         std::min(session.lowest_failed_sequence, submission.first_sequence);
   }
   buffered_bytes_ -= get_buffered_bytes(submission);
+  issuer_.issue_commits(std::move(submissions_.extract(submission.id).mapped()), deadline);
+}
+
+void WritePipeline::schedule_report(std::shared_ptr<Submission> submission) {
   if (finished_submissions_.empty()) {
     context_.scheduler.get_loop().defer_task(
         lifetime_.guard_callback([this] { report_results(); }));
   }
-  finished_submissions_.push_back(std::move(submissions_.extract(submission.id).mapped()));
+  finished_submissions_.push_back(std::move(submission));
 }
 
 void WritePipeline::report_results() {

@@ -24,6 +24,7 @@
 
 #include "client/snapshot/cluster_clock.h"
 #include "client/snapshot/timestamp_client.h"
+#include "client/write/commit_issuer.h"
 #include "client/write/submission.h"
 
 namespace nyala::client_internal {
@@ -122,8 +123,11 @@ class WritePipeline {
   void release_sequence(WriteSession& session, uint64_t sequence);
   /// Does nothing unless `id` is an unfinished submission.
   void cancel_submission(OperationId id);
+  void cancel_session(SessionState& session);
   bool has_capacity() const;
-  size_t get_submission_count() const { return submissions_.size(); }
+  size_t get_submission_count() const {
+    return submissions_.size() + issuer_.get_submission_count();
+  }
 
  private:
   struct Outbox {
@@ -148,6 +152,7 @@ class WritePipeline {
     bool is_isolated = false;
     /// The call only fetches the server's clock, which its writes need before their first attempt.
     bool is_clock_request = false;
+    bool defers_issue = false;
     WriteList list;
   };
 
@@ -184,7 +189,8 @@ class WritePipeline {
   void hold_submission(Submission& submission);
   void schedule_flush(MonotonicTime now);
   void flush_outboxes();
-  void send_batches(const std::vector<Batch>& batches, const IssuedTimestamp& issued);
+  void send_batches(const std::vector<Batch>& batches, const IssuedTimestamp& issued,
+                    bool defers_issue);
   /// Returns the first_attempt for `list`, or nothing if the clock of `server` must be fetched.
   std::optional<Timestamp> find_attempt_time(const RemoteServer& server,
                                              const WriteList& list) const;
@@ -208,6 +214,7 @@ class WritePipeline {
   void abandon_submission(Submission& submission, const Error& cause);
   void finish_write(PendingWrite& write);
   void finish_submission(Submission& submission);
+  void schedule_report(std::shared_ptr<Submission> submission);
   void report_results();
 
   Context& context_;
@@ -225,6 +232,9 @@ class WritePipeline {
   /// A moving average over the calls to healthy tablets.
   Duration call_latency_{};
   WriteRequest request_;
+  /// Not zero if the current flush uses kDeferredIssueWriteMethod.
+  Timestamp min_commit_timestamp_;
+  CommitIssuer issuer_;
   std::map<uint64_t, Call> calls_;
   uint64_t last_call_id_ = 0;
   std::optional<Ticker> ticker_;

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "protocol/deferred_issue.h"
+
 namespace nyala {
 namespace {
 
@@ -46,7 +48,7 @@ TimestampFetcherOptions TimestampSource::make_fetcher_options() {
           .fill_request =
               [this](pb::TimestampRequest& request) {
                 request.set_caller_id(server_id_.value);
-                request.set_min_timestamp(host_.read_clock().value);
+                request.set_min_timestamp(voter_.limit_time(host_.read_clock()).value);
                 request.set_known_fence_epoch(membership_.get_adopted_fence().epoch());
               },
           .on_result = [this](const pb::FetchedTimestamp& result, bool) { adopt_result(result); },
@@ -175,6 +177,13 @@ void TimestampSource::admit_write(const IssuedTimestamp& issued, std::function<b
   TimestampWaiter waiter{.min_fetch_number = fetcher_.get_next_fetch_number(),
                          .is_expired = std::move(is_abandoned)};
   wait_for_fetch(std::move(waiter), std::move(on_done));
+}
+
+// The voters accept only a limited lead from a client.
+bool TimestampSource::can_defer_issue(Timestamp timestamp, const IssuedTimestamp& issued) const {
+  return is_up_to_date(issued) && issued.timestamp > membership_.get_adoption_timestamp() &&
+         timestamp <= add_duration(issued.timestamp, kMaxIssueDelay + 1ms) &&
+         membership_.check_fence();
 }
 
 void TimestampSource::fetch_snapshot(

@@ -32,6 +32,11 @@ class TimestampSource {
   /// `issued` is WriteRequest::issued. The wait also ends once `is_abandoned` returns true.
   void admit_write(const IssuedTimestamp& issued, std::function<bool()> is_abandoned,
                    CompletionCallback on_done);
+  /// Call it for each request of kDeferredIssueWriteMethod.
+  void hold_time() { voter_.hold_time(); }
+  /// True if the client whose request had `issued` can have `timestamp` issued, which then takes
+  /// the place of wait_until_issued.
+  bool can_defer_issue(Timestamp timestamp, const IssuedTimestamp& issued) const;
   /// Fetches a timestamp above every commit and snapshot that any response showed before this call.
   /// `on_result` never runs inside this call.
   void fetch_snapshot(std::move_only_function<void(const Result<IssuedTimestamp>&)> on_result);
@@ -45,7 +50,7 @@ class TimestampSource {
   /// The same for a chosen timestamp, which may be that of a latest snapshot without its fetch.
   Result<void> check_table_snapshot(TableId table_id, Timestamp snapshot) const;
 
-  /// Begins a fetch that issues this server's clock, and has the latest fence record.
+  /// Begins a fetch that issues this server's time, and has the latest fence record.
   FetchNumber start_fetch();
   /// Fetches the fence record, and shows the voters that this server runs.
   void announce_process();

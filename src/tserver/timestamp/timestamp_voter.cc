@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/deferred_issue.h"
 #include "protocol/timestamp_fetcher.h"
 
 namespace nyala {
@@ -9,6 +10,7 @@ namespace {
 
 /// How far a vote for another voter may be behind this server's time.
 constexpr Duration kMaxVoteLag = std::chrono::milliseconds(10);
+constexpr Duration kHoldDuration = std::chrono::milliseconds(500);
 
 }  // namespace
 
@@ -46,6 +48,13 @@ void TimestampVoter::handle_request(RpcMethod method, std::string_view encoded,
       [on_vote = std::move(on_vote), bytes = SharedBytes(vote->SerializeAsString())]() mutable {
         on_vote(std::move(bytes));
       });
+}
+
+void TimestampVoter::hold_time() { hold_end_time_ = loop_.get_monotonic_time() + kHoldDuration; }
+
+Timestamp TimestampVoter::limit_time(Timestamp now) const {
+  const bool is_held = now && loop_.get_monotonic_time() < hold_end_time_;
+  return is_held ? add_duration(now, -kMaxIssueDelay) : now;
 }
 
 Result<pb::TimestampVote> TimestampVoter::cast_vote(RpcMethod method,
@@ -87,7 +96,8 @@ Result<pb::TimestampVote> TimestampVoter::cast_vote(RpcMethod method,
   };
   const bool may_lag = needs_one_remote_vote(configuration->count_voters()) &&
                        std::ranges::any_of(configuration->members, is_caller);
-  const Timestamp time = may_lag ? add_duration(now, -kMaxVoteLag) : now;
+  if (request.holds_time()) hold_time();
+  const Timestamp time = std::min(may_lag ? add_duration(now, -kMaxVoteLag) : now, limit_time(now));
   // Invariant 1.
   clock_ = std::max(
       {clock_ + kTimestampsPerTick, round_down_to_tick(time), round_up_to_tick(min_timestamp)});

@@ -24,6 +24,10 @@ class TimestampVoter {
 
   /// Serves kServerVoteMethod or kClientVoteMethod. `on_vote` may run inside this call.
   void handle_request(RpcMethod method, std::string_view encoded, RpcCallback on_vote);
+  /// Keeps limit_time from returning the present for a while, because clients issue their commits.
+  void hold_time();
+  /// Returns the time to which votes should advance when this server's clock is `now`.
+  Timestamp limit_time(Timestamp now) const;
 
  private:
   /// Returns kUnavailable if this server abstains, and kConflict for a tablet that was replaced.
@@ -42,6 +46,7 @@ class TimestampVoter {
   TabletId tablet_id_;
   Configuration configuration_;
   Timestamp clock_;
+  MonotonicTime hold_end_time_;
   /// A copy of ReplicaHost::get_peers.
   std::vector<PeerStatus> peers_;
   MonotonicTime peer_expiry_time_;

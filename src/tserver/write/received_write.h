@@ -29,6 +29,8 @@ struct ReceivedWrite {
                                               const TabletDescriptor& descriptor) const;
 
   std::variant<WriteRequest, TransactionRequest> request;
+  /// Not zero for kDeferredIssueWriteMethod.
+  Timestamp min_commit_timestamp;
   const VersionGate* version_gate = nullptr;
   /// See TransactionCommand.
   size_t max_mark_bytes = 0;

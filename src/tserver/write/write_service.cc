@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "protocol/deferred_issue.h"
 #include "tserver/transaction/decision_service.h"
 #include "tserver/write/table_lock_check.h"
 
@@ -40,9 +41,11 @@ WriteService::WriteService(Environment& environment, RpcServer& rpc_server, Repl
       timestamps_(timestamps),
       queue_(environment, registry, budget, timestamps,
              std::bind_front(&WriteService::propose_request, this)) {
-  rpc_server.register_handler(
-      kWriteMethod, PeerRole::kReadWrite,
-      std::bind_front(&WriteService::handle_request<WriteRequest>, this, kWriteMethod));
+  for (const RpcMethod method : {kWriteMethod, kDeferredIssueWriteMethod}) {
+    rpc_server.register_handler(
+        method, PeerRole::kReadWrite,
+        std::bind_front(&WriteService::handle_request<WriteRequest>, this, method));
+  }
   for (const auto& [method, role] : {std::pair(kTransactionMethod, PeerRole::kReadWrite),
                                      {kCatalogPrepareMethod, PeerRole::kAdmin}}) {
     rpc_server.register_handler(
@@ -60,14 +63,19 @@ WriteService::WriteService(Environment& environment, RpcServer& rpc_server, Repl
 template <class Request>
 void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
                                   RpcResponder responder) {
-  Result<Request> request = decode_message<Request>(encoded);
+  ByteReader reader(encoded.get_view());
+  const Timestamp min_commit_timestamp{
+      method == kDeferredIssueWriteMethod ? reader.read_fixed<uint64_t>() : 0};
+  Result<Request> request = decode_message<Request>(encoded.make_slice(reader.get_remaining()));
   if (!request) return responder.send_error(request.error());
   if constexpr (std::same_as<Request, TransactionRequest>) {
     if (const Result<void> valid = validate_step_method(method, *request); !valid) {
       return responder.send_error(valid.error());
     }
   }
+  if (min_commit_timestamp) timestamps_.hold_time();
   ReceivedWrite write{.request = *std::move(request),
+                      .min_commit_timestamp = min_commit_timestamp,
                       .version_gate = &environment_.get_version_gate(),
                       .max_mark_bytes = registry_.get_mark_capacity_bytes(),
                       .responder = std::move(responder),
@@ -211,8 +219,14 @@ void WriteService::propose_request(ReceivedWrite write) {
     return propose_commands(write, *create_step_batch(target_, *request, std::move(on_results)),
                             request->timeout);
   }
-  auto send_response = [this, needs_fetch, responder = std::move(write.responder),
-                        times](std::vector<TabletWriteResult> results) {
+  const WriteRequest& request = std::get<WriteRequest>(write.request);
+  if (needs_fetch || !timestamps_.can_defer_issue(write.min_commit_timestamp, request.issued) ||
+      !host_.check_client_timestamp(write.min_commit_timestamp)) {
+    write.min_commit_timestamp = {};
+  }
+  auto send_response = [this, needs_fetch, responder = std::move(write.responder), times,
+                        issued = write.min_commit_timestamp ? request.issued : IssuedTimestamp()](
+                           std::vector<TabletWriteResult> results) {
     size_t row_count = 0;
     Timestamp timestamp;
     for (const TabletWriteResult& result : results) {
@@ -220,12 +234,13 @@ void WriteService::propose_request(ReceivedWrite write) {
       timestamp = std::max(timestamp, result.commit_timestamp);
     }
     record_latency(times, row_count);
+    if (timestamps_.can_defer_issue(timestamp, issued)) timestamp = {};
     send_ordered_response(responder, timestamp, needs_fetch,
                           encode_message(WriteResponse{host_.read_clock(), std::move(results)}));
   };
   const auto batch = std::make_shared<CommandBatch<TabletWriteResult>>(
       target_, write.get_command_count(), std::move(send_response));
-  propose_commands(write, *batch, std::get<WriteRequest>(write.request).timeout);
+  propose_commands(write, *batch, request.timeout);
 }
 
 // Only a flush removes staging files, and a commit cannot be undone if its rows do not fit. So a
@@ -249,6 +264,7 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
   const uint64_t required_disk_bytes = get_required_disk_bytes(write);
   const bool is_ddl_vote = write.is_ddl_vote();
   PayloadBuilder payloads(write);
+  Timestamp max_timestamp;
   for (size_t index = 0; index < write.get_command_count(); ++index) {
     const auto make_payload = [&](const Tablet& tablet) -> Result<SharedBytes> {
       if (is_ddl_vote) return payloads.make_payload(index, *tablet.get_descriptor());
@@ -274,10 +290,15 @@ void WriteService::propose_commands(ReceivedWrite& write, Batch& batch, Duration
           flow_.admit_bulk_write(size_bytes, host_.get_follower_lag(), write.admission_time));
       return payloads.make_payload(index, *tablet.get_descriptor());
     };
+    Tablet* const tablet = registry_.find_tablet(write.get_tablet_id(index));
+    if (tablet != nullptr) tablet->get_replica().raise_entry_timestamp(write.min_commit_timestamp);
     batch.propose_command(write.get_tablet_id(index), make_payload,
                           is_ddl_vote ? ProposalClass::kSchemaChange : ProposalClass::kNormal);
+    if (tablet != nullptr) {
+      max_timestamp = std::max(max_timestamp, tablet->get_replica().get_entry_timestamp());
+    }
   }
-  timestamps_.start_issuing(host_.get_max_entry_timestamp());
+  if (!write.min_commit_timestamp && max_timestamp) timestamps_.start_issuing(max_timestamp);
   batch.wait_for_results(timeout);
 }
 
