@@ -28,7 +28,7 @@ using BuildId = TaggedInteger<struct BuildIdTag, uint64_t>;
 /// write is not durable until that build has applied. It keeps its identity, so that kWriteMethod
 /// can repeat it.
 struct LoadRowsRequest {
-  /// Its operations are the output of storage::write_compressed. It is not a producer's.
+  /// Its operations are the output of storage::pack_operations. It is not a producer's.
   TabletWrite write;
   /// Of the operations before their compression.
   uint32_t size_bytes = 0;

@@ -10,7 +10,7 @@
 namespace nyala::client_internal {
 
 struct BulkEntry {
-  /// The output of storage::write_compressed if `uncompressed_bytes` is not 0.
+  /// The output of storage::pack_operations if `uncompressed_bytes` is not 0.
   std::string operations;
   uint32_t uncompressed_bytes = 0;
   /// That of each run.

@@ -6,7 +6,7 @@
 #include "client/context.h"
 #include "common/check.h"
 #include "common/version_gate.h"
-#include "storage/format/compression.h"
+#include "storage/load/operation_packing.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -20,13 +20,6 @@ constexpr size_t kMaxRowCountBytes = 5;
 constexpr size_t kMinStaggeredTabletCount = 256;
 /// A full rowset of typical rows, compressed.
 constexpr size_t kMaxFileBytesPerTablet = 40 << 20;
-
-void decompress_entry(BulkEntry& entry) {
-  ByteReader reader(entry.operations);
-  std::string scratch;
-  entry.operations = std::string(storage::read_compressed(reader, scratch));
-  NYALA_CHECK(!reader.has_failed());
-}
 
 }  // namespace
 
@@ -219,7 +212,9 @@ Result<std::shared_ptr<Submission>> BulkSender::create_submission(const BulkEntr
 
 Result<void> BulkSender::send_entry(ServerQueue& queue, uint32_t tablet_index, BulkEntry entry) {
   ASSIGN_OR_RETURN(const std::shared_ptr<Submission> submission, create_submission(entry));
-  if (entry.uncompressed_bytes != 0) decompress_entry(entry);
+  if (entry.uncompressed_bytes != 0)
+    entry.operations =
+        check_ok(storage::unpack_operations(entry.operations, entry.uncompressed_bytes));
   submission->first_sequence = entry.sequence;
   const size_t write_bytes = entry.operations.size();
   submission->operations = SharedBytes(std::move(entry.operations));

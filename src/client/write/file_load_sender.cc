@@ -1,7 +1,7 @@
 #include "client/write/file_load_sender.h"
 
 #include "client/context.h"
-#include "storage/format/compression.h"
+#include "storage/load/operation_packing.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -71,12 +71,9 @@ void FileLoadSender::add_entry(uint32_t tablet_index, BulkEntry entry, uint32_t 
   context_.environment.get_executor().submit_task(
       TaskPriority::kWrite, [&loop = context_.environment.get_loop(),
                              operations = std::move(operations), on_compressed] mutable {
-        thread_local std::string buffer;
-        buffer.clear();
-        ByteWriter writer(buffer);
-        storage::write_compressed(writer, operations, storage::Compression::kZstd);
-        loop.post_task(
-            [on_compressed, compressed = buffer] mutable { on_compressed(std::move(compressed)); });
+        loop.post_task([on_compressed, compressed = storage::pack_operations(operations)] mutable {
+          on_compressed(std::move(compressed));
+        });
       });
 }
 

@@ -1,7 +1,7 @@
 #include "tserver/load/build_job.h"
 
 #include "exec/plan/feature_checks.h"
-#include "storage/format/compression.h"
+#include "storage/load/operation_packing.h"
 
 namespace nyala {
 namespace {
@@ -88,16 +88,8 @@ Result<void> BuildJob::write_file(TabletStore& store) {
 }
 
 Result<void> BuildJob::add_write(LoadRowsRequest write) {
-  ByteReader reader(write.write.operations.get_view());
-  std::string operations;
-  if (const std::string_view bytes = storage::read_compressed(reader, operations);
-      bytes.data() != operations.data()) {
-    operations = bytes;
-  }
-  if (reader.has_failed()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "the operations do not decompress: size_bytes={}", write.size_bytes);
-  }
+  ASSIGN_OR_RETURN(std::string operations,
+                   storage::unpack_operations(write.write.operations.get_view(), write.size_bytes));
   ASSIGN_OR_RETURN(const size_t row_count, validate_tablet_operations(*descriptor_, operations));
   if (row_count != write.row_count) {
     return make_error(ErrorCode::kInvalidArgument, "wrong row count: expected={} actual={}",

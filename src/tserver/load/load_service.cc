@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "common/version_gate.h"
-#include "storage/format/compression.h"
 
 namespace nyala {
 namespace {
@@ -62,6 +61,8 @@ LoadService::LoadService(Environment& environment, RpcServer& rpc_server,
       context_{environment, target, storage, transfer_, proposer_},
       attached_rows_(get_counter(environment.get_metrics(), "nyala_load_attached_rows_total",
                                  "Rows of loads that this server has written as files.")),
+      received_bytes_(get_counter(environment.get_metrics(), "nyala_load_received_bytes_total",
+                                  "Bytes of packed rows that loaders have sent to this server.")),
       returned_rows_(get_counter(environment.get_metrics(), "nyala_load_returned_rows_total",
                                  "Rows of failed builds, which their clients must send again.")) {
   rpc_server.register_handler(kLoadRowsMethod, PeerRole::kReadWrite,
@@ -84,6 +85,7 @@ void LoadService::send_response(const RpcResponder& responder, TabletId tablet_i
 void LoadService::handle_rows(const SharedBytes& encoded, RpcResponder responder) {
   Result<LoadRowsRequest> request = decode_message<LoadRowsRequest>(encoded);
   if (!request) return responder.send_error(request.error());
+  received_bytes_.Increment(static_cast<double>(encoded.get_size()));
   const TabletId tablet_id = request->write.tablet_id;
   const ClientId client_id = request->write.identity.client_id;
   const Result<BuildId> build_id = add_write(*std::move(request));
@@ -98,13 +100,6 @@ void LoadService::handle_rows(const SharedBytes& encoded, RpcResponder responder
 
 Result<void> LoadService::check_write(const Tablet& tablet, const LoadRowsRequest& request) const {
   RETURN_IF_ERROR(environment_.get_version_gate().check_feature(kLoadFilesFeature));
-  ByteReader reader(request.write.operations.get_view());
-  if (const uint64_t size_bytes = storage::read_decompressed_size(reader);
-      size_bytes != request.size_bytes || !reader.is_at_end()) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "malformed operations: expected_bytes={} actual_bytes={}", request.size_bytes,
-                      size_bytes);
-  }
   RETURN_IF_ERROR(budget_.check_pinned_bytes());
   const TabletDescriptor& descriptor = *tablet.get_descriptor();
   const uint32_t version = request.write.schema_version;
@@ -118,7 +113,8 @@ Result<void> LoadService::check_write(const Tablet& tablet, const LoadRowsReques
   if (context_.target.host.is_disk_full())
     return make_error(ErrorCode::kDiskFull, "the disk of the builder is full");
   if (held_bytes_ > limits_.max_held_bytes / 2 * 3 ||
-      request.size_bytes > limits_.max_build_bytes) {
+      std::max<size_t>(request.size_bytes, request.write.operations.get_size()) >
+          limits_.max_build_bytes) {
     return make_error(ErrorCode::kResourceExhausted,
                       "no memory for the write: size_bytes={} held_bytes={}", request.size_bytes,
                       held_bytes_);

@@ -99,6 +99,7 @@ class LoadService {
   AttachProposer proposer_;
   const BuildContext context_;
   prometheus::Counter& attached_rows_;
+  prometheus::Counter& received_bytes_;
   prometheus::Counter& returned_rows_;
 
   std::map<TabletId, TabletBuilds> tablets_;

@@ -5,7 +5,7 @@
 #include "exec/expression_builder.h"
 #include "protocol/load_protocol.h"
 #include "scenario/client/client_fixture.h"
-#include "storage/format/compression.h"
+#include "storage/load/operation_packing.h"
 
 namespace nyala {
 namespace {
@@ -257,13 +257,16 @@ TEST_F(LoadFileTest, attaches_each_row_at_its_first_attempt_on_slow_links_while_
     }
     move_leaders();
   }
-  for (Loader& loader : loaders_) loader.sender->flush_rows();
-  move_leaders();
+  // Until the flush, which may log the last entry of each tablet, every row is in a file.
+  get_simulation().run_for(1min);
+  uint64_t acknowledged_count = 0;
+  for (Loader& loader : loaders_) acknowledged_count += loader.sender->get_acknowledged_row_count();
+  EXPECT_EQ(count_attached_rows(), acknowledged_count);
+  EXPECT_GT(acknowledged_count, end_key - kLoaderCount * 12 * 1000);
   for (Loader& loader : loaders_) finish_load(loader);
 
   EXPECT_GT(sum_metric("nyala_raft_elections_won_total") - election_count, 30);
   EXPECT_EQ(sum_metric("nyala_load_returned_rows_total"), 0);
-  EXPECT_GT(count_attached_rows(), 0.98 * static_cast<double>(end_key));
   for (SimulatedNode& node : nodes) get_simulation().set_bandwidth(node.get_host_name(), 0);
   expected.merge(make_counts(-100, 0, round_count));
   expect_counts(expected);
@@ -423,30 +426,33 @@ TEST_F(LoadFileTest, updates_views_and_cached_scans) {
 TEST_F(LoadFileTest, rejects_a_write_that_understates_its_size_or_is_a_producers) {
   start_cluster(make_count_table(1));
   increment_rows(0, 1);
-  std::string operations;
-  ByteWriter writer(operations);
-  storage::write_compressed(writer, std::string(1 << 20, 'a'), storage::Compression::kZstd);
+  const WriteBatch batch = make_increments(1, 1001);
+  std::string rows;
+  OperationEncoder(batch).append_run(rows,
+                                     std::vector(std::from_range, std::views::iota(0U, 1000U)));
+  const std::string operations = storage::pack_operations(rows);
   LoadRowsRequest request{.write = {.tablet_id = table_->tablets[0].id,
                                     .identity = {.client_id = {1}, .sequence = 1},
                                     .schema_version = table_->schema.version,
                                     .operations = SharedBytes(operations)},
-                          .size_bytes = 100,
-                          .row_count = 1};
+                          .size_bytes = static_cast<uint32_t>(rows.size() / 2),
+                          .row_count = 1000};
   RpcClient rpc_client(*environment_);
-  const auto send_request = [&] {
+  const auto send_request = [&](RpcMethod method, const auto& message) {
     return run_operation<SharedBytes>([&](auto on_result) {
-             rpc_client.send_call(find_leader(0).get_address(), kLoadRowsMethod,
-                                  encode_message(request), 1s, on_result);
+             rpc_client.send_call(find_leader(0).get_address(), method, encode_message(message),
+                                  1min, on_result);
            })
         .and_then(decode_message<LoadResponse>);
   };
-  const LoadResponse response = check_ok(send_request());
+  const BuildId build_id = check_ok(send_request(kLoadRowsMethod, request)).build_id;
+  const LoadResponse response =
+      check_ok(send_request(kAwaitBuildMethod, BuildRequest{table_->tablets[0].id, build_id, {1}}));
   ASSERT_TRUE(response.failure);
   EXPECT_EQ(response.failure->error.code, ErrorCode::kInvalidArgument);
 
-  request.size_bytes = 1 << 20;
   request.write.identity.is_restartable = true;
-  EXPECT_FALSE(send_request());
+  EXPECT_FALSE(send_request(kLoadRowsMethod, request));
 }
 
 TEST_F(LoadFileTest, writes_rows_before_cluster_version_7) {
