@@ -28,3 +28,19 @@ The second rule needs no leader, so it also serves old snapshots, and clusters w
 
 **The price.** If only the scan threads of a server stop, the first scans now wait for that server's verdict: 778 ms, where a hedge took 30 ms. The budget allowed that for only one fan-out in 20, and none under overload.
 A delay below the verdict's 250 ms is now waited for. The brownouts of real machines slow the event loop too, where a hedge never helped, because a follower needs its leader.
+
+## Waiting by the spread of round trips
+
+On real machines, takeovers that waited 150 ms were a tenth faster than the eager ones. The simulator shows the same once one frame in ten is 8 ms late. Figures are of 60 servers and 3,000 tablets, without a fault.
+
+| Option | Takeovers in 2 s | Median of a write and of a view's query, ms |
+|---|---|---|
+| The ping's timeout is 1.25 times the lowest 90th percentile that any method ever had | 509 | 36, 29 |
+| The followers also wait for twice the usual peak of their links | 592 | 38, 29 |
+| **The timeout adds twice the distance between that percentile and the median,** over 128 calls instead of 32, and only of methods in use | 0 | 30, 23 |
+
+The second did nothing, because a link's peak omits the possible error of the peer's clock, and so is often zero. The client is the better judge anyway, since it has samples of all servers.
+The three parts of the last row were not measured alone. With even round trips and stalls of 3% of the time, the p99 stayed at 64 and 55 ms, from 59 and 56. A lost machine now costs 88 ms instead of about 80.
+
+**Slow followers.** A slow or saturated follower was never a candidate, so a lost leader of two such followers was replaced only after the failure timeout: 854 ms. With 17 slow servers of 60, every machine leads such a group.
+They now become candidates after 100 ms more, which gives 243 ms.

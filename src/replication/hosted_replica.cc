@@ -659,11 +659,8 @@ bool HostedReplica::request_leadership(bool has_capacity) {
 
 bool HostedReplica::may_take_over() const {
   const uint64_t tick_count = context_.tick_count;
-  // A saturated server would only move the queue of an overloaded leader to itself.
   return is_running() && group_.can_lead() && may_lead() && !has_apply_backlog() &&
-         !is_catching_up() && context_.stable_tick_count > 0 &&
-         context_.transport->get_own_condition() == ServerCondition::kNormal &&
-         !context_.transport->is_saturated() && tick_count >= next_campaign_tick_ &&
+         !is_catching_up() && context_.stable_tick_count > 0 && tick_count >= next_campaign_tick_ &&
          std::max(takeover_debt_tick_, tick_count) - tick_count <
              context_.options.max_takeover_burst * kTicksPerFailureTimeout;
 }

@@ -21,6 +21,11 @@ constexpr Duration kMaxReportInterval = 1s;
 constexpr Duration kMinCheckInterval = 500us;
 constexpr Duration kLoopDelayHalfLife = 100ms;
 constexpr uint64_t kSamplesPerUpdate = 8;
+/// The multiple of the distance between the median and the 90th percentile that a ping may exceed
+/// the latter by. See journal/design/silent-servers.md.
+constexpr int kSpreadFactor = 2;
+/// A method that has had no response for this long, while others had, tells nothing of the present.
+constexpr Duration kMaxWindowAge = 1s;
 
 auto find_method(auto& pending_calls, RpcMethod method) {
   return std::ranges::find_if(pending_calls,
@@ -29,7 +34,8 @@ auto find_method(auto& pending_calls, RpcMethod method) {
 
 }  // namespace
 
-void SilenceDetector::LatencyWindow::record_latency(Duration latency) {
+void SilenceDetector::LatencyWindow::record_latency(Duration latency, MonotonicTime now) {
+  sample_time_ = now;
   samples_[sample_count_++ % samples_.size()] = latency;
   if (sample_count_ > kSamplesPerUpdate && sample_count_ % kSamplesPerUpdate != 0) return;
   auto sorted = samples_;
@@ -37,6 +43,13 @@ void SilenceDetector::LatencyWindow::record_latency(Duration latency) {
   const auto percentile = valid.begin() + (std::ssize(valid) - 1) * 9 / 10;
   std::ranges::nth_element(valid, percentile);
   percentile_ = *percentile;
+  const auto median = valid.begin() + (std::ssize(valid) - 1) / 2;
+  std::ranges::nth_element(valid.begin(), median, percentile);
+  median_ = *median;
+}
+
+Duration SilenceDetector::LatencyWindow::estimate_upper_bound() const {
+  return percentile_ + std::max(percentile_ / 4, kSpreadFactor * (percentile_ - median_));
 }
 
 SilenceDetector::SilenceDetector(Scheduler& scheduler, std::function<void(size_t)> send_ping,
@@ -87,7 +100,9 @@ void SilenceDetector::TrackedCall::record_response() const {
   server.response_time = detector_.scheduler_.get_time();
   if (method_ != kPingMethod) server.progress_time = server.response_time;
   server.is_silent = false;
-  detector_.latencies_[method_].record_latency(server.response_time - start_time_);
+  detector_.latencies_[method_].record_latency(server.response_time - start_time_,
+                                               server.response_time);
+  detector_.response_time_ = server.response_time;
 }
 
 Duration SilenceDetector::get_ping_delay(RpcMethod method) const {
@@ -100,9 +115,10 @@ Duration SilenceDetector::get_ping_delay(RpcMethod method) const {
 Duration SilenceDetector::get_ping_timeout() const {
   Duration round_trip = latencies_.empty() ? kInitialLatency : Duration::max();
   for (const LatencyWindow& window : latencies_ | std::views::values) {
-    round_trip = std::min(round_trip, window.get_percentile());
+    if (response_time_ - window.get_sample_time() <= kMaxWindowAge)
+      round_trip = std::min(round_trip, window.estimate_upper_bound());
   }
-  return std::max(round_trip * 5 / 4, kMinPingTimeout) + 2 * loop_delay_;
+  return std::max(round_trip, kMinPingTimeout) + 2 * loop_delay_;
 }
 
 MonotonicTime SilenceDetector::find_deadline(const ServerState& server) const {

@@ -14,9 +14,9 @@
 namespace nyala::client_internal {
 
 /// A server is pinged once it has sent nothing for as long as nine in ten calls of a pending method
-/// take, and is *silent* if it sends nothing for another round trip. Both times follow the recent
-/// calls to all servers, so they rise with general overload. A verdict waits until the loop has
-/// handled its input, so a late client suspects nobody. A wrong one costs only messages.
+/// take, and is *silent* if it sends nothing for the longest usual round trip. Both times follow
+/// the recent calls to all servers, so they rise with general overload. A verdict waits until the
+/// loop has handled its input, so a late client suspects nobody. A wrong one costs only messages.
 ///
 /// Servers are named by RemoteServer::index. Thread ownership: the event loop.
 class SilenceDetector {
@@ -49,17 +49,22 @@ class SilenceDetector {
   }
 
  private:
-  /// The 90th percentile of the last calls of one method.
+  /// The last calls of one method.
   class LatencyWindow {
    public:
-    void record_latency(Duration latency);
-    /// Zero without a sample.
+    void record_latency(Duration latency, MonotonicTime now);
+    /// Returns the 90th percentile.
     Duration get_percentile() const { return percentile_; }
+    /// Returns a latency that hardly any call exceeds, even if the distribution is skewed.
+    Duration estimate_upper_bound() const;
+    MonotonicTime get_sample_time() const { return sample_time_; }
 
    private:
-    std::array<Duration, 32> samples_{};
+    std::array<Duration, 128> samples_{};
     uint64_t sample_count_ = 0;
+    Duration median_{};
     Duration percentile_{};
+    MonotonicTime sample_time_;
   };
 
   struct PendingCalls {
@@ -90,6 +95,8 @@ class SilenceDetector {
   const std::function<void(size_t)> send_ping_;
   const std::function<void(size_t)> on_silence_;
   std::map<RpcMethod, LatencyWindow> latencies_;
+  /// Of the last response from any server.
+  MonotonicTime response_time_;
   std::deque<ServerState> servers_;
   size_t pending_call_count_ = 0;
   /// How late the recent checks were. Responses have waited as long for this client's own loop.

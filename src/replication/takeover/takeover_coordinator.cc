@@ -14,8 +14,11 @@ constexpr Duration kPollInterval = 500us;
 constexpr Duration kSilenceMargin = 1ms;
 /// On a fast network, this keeps the kernel's time slices from counting as stalls.
 constexpr Duration kMinSilence = 7ms;
-/// A takeover has gained nothing if the leader runs again within this time.
+/// After this much more, a slow or saturated follower is a candidate too.
+constexpr Duration kOverdueSilence = 100ms;
+/// A takeover has gained nothing if the leader runs again within this time, or these round trips.
 constexpr Duration kMinUsefulStall = 10ms;
+constexpr int kMinUsefulStallRoundTrips = 3;
 /// Each such takeover doubles the extra silence and adds the step. Any other halves it, and so does
 /// each half-life.
 constexpr Duration kExtraSilenceStep = 4ms;
@@ -86,7 +89,8 @@ void TakeoverCoordinator::start_attempt(HostedReplica& replica, bool is_client_r
 void TakeoverCoordinator::send_queries(const HostedReplica& replica, Attempt& attempt,
                                        bool starts_attempts) {
   const RaftGroup& group = replica.get_group();
-  const Bid bid{context_.options.server_id, group.get_voting_position(), replica.may_take_over()};
+  const Bid bid{context_.options.server_id, group.get_voting_position(),
+                is_candidate(replica, attempt)};
   attempt.bids.front() = bid;
   for (const Member& member : group.get_configuration().members) {
     if (!member.is_voter) continue;
@@ -97,6 +101,13 @@ void TakeoverCoordinator::send_queries(const HostedReplica& replica, Attempt& at
                                       .index = LogIndex{starts_attempts},
                                       .round = bid.is_candidate});
   }
+}
+
+bool TakeoverCoordinator::is_candidate(const HostedReplica& replica, const Attempt& attempt) const {
+  // A saturated server would only move the queue of an overloaded leader to itself.
+  const bool is_fast = context_.transport->get_own_condition() == ServerCondition::kNormal &&
+                       !context_.transport->is_saturated();
+  return (is_fast || attempt.is_overdue) && replica.may_take_over();
 }
 
 void TakeoverCoordinator::handle_message(ServerId sender, HostedReplica& replica,
@@ -149,8 +160,7 @@ void TakeoverCoordinator::poll_attempts() {
   if (!attempts_.empty()) schedule_poll();
 }
 
-bool TakeoverCoordinator::advance_attempt(TabletId tablet_id, const Attempt& attempt,
-                                          MonotonicTime now) {
+bool TakeoverCoordinator::advance_attempt(TabletId tablet_id, Attempt& attempt, MonotonicTime now) {
   HostedReplica* replica = find_replica_(tablet_id);
   if (replica == nullptr || replica->get_term() != attempt.term ||
       replica->get_group().get_leader_id() != attempt.leader_id ||
@@ -165,13 +175,19 @@ bool TakeoverCoordinator::advance_attempt(TabletId tablet_id, const Attempt& att
       std::max(transport.get_typical_round_trip(attempt.leader_id), own_round_trip_);
   const Duration min_silence =
       std::max(2 * round_trip + kSilenceMargin, kMinSilence) + get_extra_silence(now);
+  if (silence >= min_silence + kOverdueSilence && !std::exchange(attempt.is_overdue, true) &&
+      !attempt.bids.front().is_candidate) {
+    send_queries(*replica, attempt, /*starts_attempts=*/false);
+    // Another follower may be renewing its bid too.
+    attempt.earliest_time = now + 2 * round_trip;
+  }
   if (now < attempt.earliest_time || silence < min_silence ||
       !is_best_candidate(*replica, attempt)) {
     return false;
   }
   if (replica->take_over_leadership()) {
     takeovers_.Increment();
-    review_takeover(attempt.leader_id, now);
+    review_takeover(attempt.leader_id, now, round_trip);
   }
   return true;
 }
@@ -181,9 +197,12 @@ Duration TakeoverCoordinator::get_extra_silence(MonotonicTime now) const {
          (1 << std::min<int64_t>((now - review_time_) / kExtraSilenceHalfLife, 30));
 }
 
-void TakeoverCoordinator::review_takeover(ServerId leader_id, MonotonicTime start_time) {
+void TakeoverCoordinator::review_takeover(ServerId leader_id, MonotonicTime start_time,
+                                          Duration round_trip) {
   if (!reviewed_leaders_.insert(leader_id).second) return;
-  context_.loop.start_timer(kMinUsefulStall, [=, this] {
+  const Duration min_useful_stall =
+      std::max(kMinUsefulStall, kMinUsefulStallRoundTrips * round_trip);
+  context_.loop.start_timer(min_useful_stall, [=, this] {
     reviewed_leaders_.erase(leader_id);
     const MonotonicTime now = context_.loop.get_monotonic_time();
     const Duration extra_silence = get_extra_silence(now);

@@ -44,6 +44,8 @@ class TakeoverCoordinator {
     MonotonicTime start_time;
     /// No election starts before it.
     MonotonicTime earliest_time;
+    /// The leader has been silent for so long that even a slow or saturated server is better.
+    bool is_overdue = false;
     /// This replica's is first, as it was sent, so that all voters choose the same candidate.
     absl::InlinedVector<Bid, 3> bids;
   };
@@ -62,14 +64,15 @@ class TakeoverCoordinator {
   /// Renews this replica's bid. Only a client's request may lead to `starts_attempts`, or followers
   /// that have the leader's reply would restart each other's attempts forever.
   void send_queries(const HostedReplica& replica, Attempt& attempt, bool starts_attempts);
+  bool is_candidate(const HostedReplica& replica, const Attempt& attempt) const;
   void schedule_poll();
   void poll_attempts();
   /// Returns true if the attempt has ended.
-  bool advance_attempt(TabletId tablet_id, const Attempt& attempt, MonotonicTime now);
+  bool advance_attempt(TabletId tablet_id, Attempt& attempt, MonotonicTime now);
   /// Returns how much longer a leader must be silent because recent takeovers came too early.
   Duration get_extra_silence(MonotonicTime now) const;
   /// Adapts that time, once for all tablets that are taken from `leader_id` together.
-  void review_takeover(ServerId leader_id, MonotonicTime start_time);
+  void review_takeover(ServerId leader_id, MonotonicTime start_time, Duration round_trip);
   static bool is_best_candidate(const HostedReplica& replica, const Attempt& attempt);
   /// For the logs that appends have extended, which were in flight or unread during a pause.
   void renew_bids();

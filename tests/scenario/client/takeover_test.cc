@@ -3,6 +3,7 @@
 
 #include <iostream>
 #include <list>
+#include <ranges>
 
 #include "replication/takeover/takeover_protocol.h"
 #include "scenario/client/traffic_fixture.h"
@@ -189,6 +190,36 @@ TEST_F(TakeoverTest, the_loss_and_return_of_a_machine_delay_no_request_by_50_ms)
   EXPECT_LT(return_latencies.get_maximum(), 40ms);
   EXPECT_EQ(count_leaders(), leader_counts);
   check_exactly_once();
+}
+
+TEST_F(TakeoverTest, slow_followers_replace_a_lost_leader_before_the_failure_timeout) {
+  start_servers(12);
+  SimulatedNode& leader = find_leader(0);
+  const TableHandle routes = client_->get_current_routes(table_);
+  for (const Address& address : routes->tablets[0].replicas | std::views::drop(1))
+    find_node(address).get_machine().set_disk_delay(15ms);
+  run_requests(6s);
+  ASSERT_EQ(sum_metric("nyala_slow_server"), 2);
+  ASSERT_EQ(&find_leader(0), &leader);
+  leader.get_machine().cut_power();
+  const Latencies latencies = run_requests(1s);
+  print_latencies("loss", latencies);
+  EXPECT_LT(latencies.get_maximum(), 300ms);
+  check_exactly_once();
+}
+
+TEST_F(TakeoverTest, skewed_round_trips_move_no_leadership) {
+  cluster_options_.tserver_count = 12;
+  cluster_options_.simulation.max_network_delay = 3ms;
+  start_cluster(make_count_table(36));
+  get_simulation().set_send_delay("client", 8ms, 0.1);
+  for (const SimulatedNode& node : cluster_->get_tservers())
+    get_simulation().set_send_delay(node.get_host_name(), 8ms, 0.1);
+  get_simulation().run_for(5s);
+  run_requests(1s);
+  const double initial_count = count_takeovers();
+  print_latencies("skewed", run_requests(5s));
+  EXPECT_EQ(count_takeovers(), initial_count);
 }
 
 TEST_F(TakeoverTest, a_transaction_continues_at_the_new_leader) {
