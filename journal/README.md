@@ -52,6 +52,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The gateway's CPU time per query](design/gateway-query-costs.md)
 - [The gateway's cost per read](design/gateway-read-costs.md)
 - [A global index](design/global-index.md)
+- [One governor for all heavy work](design/heavy-work-governor.md)
 - [A rejected prepare holds its work](design/held-rejections.md)
 - [The catalog of a historical read](design/historical-reads.md)
 - [The history checker for real processes](design/history-checker.md)

@@ -37,6 +37,7 @@ class CappedEnvironment final : public Environment, private Network {
   Random& get_random() override { return base_.get_random(); }
   MetricRegistry& get_metrics() override { return base_.get_metrics(); }
   VersionGate& get_version_gate() override { return base_.get_version_gate(); }
+  HeavyWorkGovernor& get_governor() override { return base_.get_governor(); }
   void abort_process(const Error& reason) override { fail_check(reason.message); }
   void stop_tasks() override { base_.stop_tasks(); }
   bool should_inject_fault(std::string_view) override { return false; }

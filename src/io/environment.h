@@ -12,6 +12,7 @@
 
 namespace nyala {
 
+class HeavyWorkGovernor;
 class VersionGate;
 
 /// Teardown order: stop_tasks(), destroy the components, destroy the environment. So a component
@@ -32,6 +33,8 @@ class Environment {
   virtual MetricRegistry& get_metrics() = 0;
   /// See common/version_gate.h.
   virtual VersionGate& get_version_gate() = 0;
+  /// See io/heavy_work_governor.h.
+  virtual HeavyWorkGovernor& get_governor() = 0;
 
   /// Ends the process because it cannot continue safely, as with a damaged WAL. In simulation
   /// it returns, nothing further has an effect, and the process crashes when the task ends.

@@ -10,6 +10,7 @@
 #include "common/limits.h"
 #include "common/resource_group.h"
 #include "common/version_gate.h"
+#include "io/heavy_work_governor.h"
 #include "io/lifetime.h"
 #include "io/rpc/response_parts.h"
 #include "io/rpc/route_selector.h"
@@ -52,7 +53,8 @@ class RpcClient::Impl {
   explicit Impl(Environment& environment)
       : loop_(environment.get_loop()),
         network_(environment.get_network()),
-        version_gate_(environment.get_version_gate()) {}
+        version_gate_(environment.get_version_gate()),
+        receive_window_(environment.get_governor().get_receive_window()) {}
 
   ~Impl() {
     if (tick_timer_) loop_.cancel_timer(tick_timer_);
@@ -69,12 +71,8 @@ class RpcClient::Impl {
     }
     Channel& channel = get_channel(address);
     const uint64_t call_id = ++last_call_id_;
-    const TimerId timer = loop_.start_timer(timeout, [this, &channel, call_id, timeout] {
-      complete_call(channel, call_id,
-                    make_error(ErrorCode::kTimedOut, "{} did not answer within {} ms",
-                               channel.address, timeout / std::chrono::milliseconds(1)));
-    });
-    channel.calls.emplace(call_id, PendingCall{std::move(on_response), timer});
+    channel.calls.emplace(
+        call_id, PendingCall{std::move(on_response), start_call_timer(channel, call_id, timeout)});
     send_rpc_frame(*channel.connection,
                    add_versions({FrameKind::kRequest, method.value, call_id,
                                  2 * fence.generation + fence.is_checked_at_response,
@@ -151,7 +149,23 @@ class RpcClient::Impl {
     /// A frame was sent after the last one arrived.
     bool has_unanswered_frame = true;
     uint32_t unresponsive_tick_count = 0;
+    /// When the last kResponsePart arrived.
+    MonotonicTime part_time;
   };
+
+  TimerId start_call_timer(Channel& channel, uint64_t call_id, Duration timeout) {
+    return loop_.start_timer(timeout, [this, &channel, call_id, timeout] {
+      PendingCall& call = channel.calls.at(call_id);
+      if (call.parts && call.parts->is_background() &&
+          loop_.get_monotonic_time() - channel.part_time < timeout) {
+        call.timer = start_call_timer(channel, call_id, timeout);
+        return;
+      }
+      complete_call(channel, call_id,
+                    make_error(ErrorCode::kTimedOut, "{} did not answer within {} ms",
+                               channel.address, timeout / std::chrono::milliseconds(1)));
+    });
+  }
 
   FrameHeader add_versions(FrameHeader header) const {
     header.cluster_version = version_gate_.get_cluster_version();
@@ -233,9 +247,15 @@ class RpcClient::Impl {
   void handle_part(Channel& channel, const FrameHeader& header, std::string_view part) {
     send_rpc_frame(*channel.connection, {FrameKind::kPartReceipt}, {});
     const auto found = channel.calls.find(uint64_t{header.call_id});
-    if (found == channel.calls.end()) return;
+    if (found == channel.calls.end()) {
+      // The call has timed out, and the server would keep an offered response.
+      if (part.empty())
+        send_rpc_frame(*channel.connection, {FrameKind::kCancel, 0, header.call_id}, {});
+      return;
+    }
+    channel.part_time = loop_.get_monotonic_time();
     std::unique_ptr<ResponseAssembler>& parts = found->second.parts;
-    if (!parts) parts = std::make_unique<ResponseAssembler>();
+    if (!parts) parts = std::make_unique<ResponseAssembler>(receive_window_, *channel.connection);
     if (!parts->add_part(header, part)) return reject_frame(channel);
     if (parts->is_complete()) handle_response(channel, header, parts->get_response());
   }
@@ -271,6 +291,7 @@ class RpcClient::Impl {
     auto node = channel.calls.extract(call_id);
     if (node.empty()) return;
     loop_.cancel_timer(node.mapped().timer);
+    node.mapped().parts.reset();
     node.mapped().on_response(std::move(result));
   }
 
@@ -284,6 +305,7 @@ class RpcClient::Impl {
   EventLoop& loop_;
   Network& network_;
   VersionGate& version_gate_;
+  TransferWindow& receive_window_;
   /// Ordered, so that destruction closes the connections in the same order in every simulation.
   absl::btree_map<Address, std::unique_ptr<Channel>> channels_;
   std::optional<RouteSelector> routes_;
@@ -409,6 +431,8 @@ void RpcResponder::send_bytes(std::string_view response, const SharedBytes* owne
   const VersionGate& gate = environment.get_version_gate();
   const FrameHeader header{FrameKind::kResponse,      0, call_id_, 0, *session->cluster_id,
                            gate.get_cluster_version()};
+  HeavyWorkGovernor& governor = environment.get_governor();
+  if (!governor.is_active()) traffic_class = TrafficClass::kNormal;
   const bool is_large = response.size() >= ResponseSender::get_min_divided_bytes(traffic_class);
   if (!gate.is_feature_enabled(kResponsePartsFeature) ||
       (!is_large && (response.size() < kMinInjectedPartBytes ||
@@ -416,8 +440,8 @@ void RpcResponder::send_bytes(std::string_view response, const SharedBytes* owne
     return send_rpc_frame(*session->connection, header, response);
   }
   if (!session->large_responses) {
-    session->large_responses =
-        std::make_unique<ResponseSender>(environment.get_loop(), *session->connection);
+    session->large_responses = std::make_unique<ResponseSender>(
+        environment.get_loop(), governor.get_send_window(), *session->connection);
   }
   session->large_responses->add_response(
       header, owner != nullptr ? *owner : SharedBytes(std::string(response)), traffic_class,
@@ -512,6 +536,8 @@ class RpcServer::Impl {
       if (session->large_responses) session->large_responses->cancel_response(header.call_id);
     } else if (header.kind == FrameKind::kPartReceipt && session->large_responses) {
       if (!session->large_responses->handle_receipt()) sessions_.erase(session_id);
+    } else if (header.kind == FrameKind::kPartGrant && session->large_responses) {
+      session->large_responses->handle_grant(header.call_id);
     } else if (header.kind == FrameKind::kPing) {
       send_rpc_frame(*session->connection, {FrameKind::kPong}, {});
     } else if (header.kind == FrameKind::kRelayedRole &&

@@ -79,7 +79,8 @@ class RpcClient {
 
 enum class TrafficClass : uint8_t {
   kNormal,
-  /// It uses only the capacity that other traffic leaves, for up to two seconds.
+  /// It stays within the windows of both ends' HeavyWorkGovernor. The call's timeout does not
+  /// end while the response waits for those.
   kBackground,
 };
 

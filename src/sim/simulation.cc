@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/version_gate.h"
+#include "io/heavy_work_governor.h"
 #include "sim/scheduler.h"
 #include "sim/simulated_file_system.h"
 #include "sim/simulated_network.h"
@@ -71,6 +72,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   Random& get_random() override { return random_; }
   MetricRegistry& get_metrics() override { return metrics_; }
   VersionGate& get_version_gate() override { return version_gate_; }
+  HeavyWorkGovernor& get_governor() override { return governor_; }
   bool should_inject_fault(std::string_view site) override {
     return world_.should_inject_fault(site);
   }
@@ -197,6 +199,7 @@ class SimulatedProcess final : public Environment, private EventLoop, private Ex
   const std::shared_ptr<EventOwner> events_ = std::make_shared<EventOwner>(hardware_.host_name);
   MetricRegistry metrics_;
   VersionGate version_gate_{hardware_.program};
+  HeavyWorkGovernor governor_{*this, get_thread_count()};
   Random random_;
   SimulatedFileSystem file_system_;
   const std::unique_ptr<Network> network_;

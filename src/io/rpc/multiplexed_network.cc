@@ -178,6 +178,7 @@ class MultiplexedEnvironment final : public Environment {
   uint64_t draw_secret() override { return base_.draw_secret(); }
   MetricRegistry& get_metrics() override { return base_.get_metrics(); }
   VersionGate& get_version_gate() override { return base_.get_version_gate(); }
+  HeavyWorkGovernor& get_governor() override { return base_.get_governor(); }
   void abort_process(const Error& reason) override { base_.abort_process(reason); }
   void stop_tasks() override { base_.stop_tasks(); }
   bool should_inject_fault(std::string_view site) override {

@@ -12,7 +12,15 @@ namespace {
 constexpr Duration kPartInterval = std::chrono::microseconds(250);
 constexpr size_t kMaxWindowPartCount = 128;
 
+size_t get_background_part_bytes(size_t remaining_bytes) {
+  return std::min(remaining_bytes, TransferWindow::kPartBytes);
+}
+
 }  // namespace
+
+ResponseSender::~ResponseSender() {
+  if (offer_timer_) loop_.cancel_timer(offer_timer_);
+}
 
 void ResponseSender::add_response(FrameHeader header, SharedBytes response,
                                   TrafficClass traffic_class, size_t part_bytes) {
@@ -20,20 +28,26 @@ void ResponseSender::add_response(FrameHeader header, SharedBytes response,
   header.kind = FrameKind::kResponsePart;
   header.fence = size_bytes;
   retained_bytes_ += size_bytes;
-  const MonotonicTime promotion_time = traffic_class == TrafficClass::kNormal
-                                           ? MonotonicTime::min()
-                                           : loop_.get_monotonic_time() + kMaxBackgroundTime;
-  responses_.emplace(sent_bytes_ + size_bytes,
-                     Response{header, std::move(response), part_bytes, promotion_time});
+  const uint64_t rank = sent_bytes_ + size_bytes;
+  if (traffic_class == TrafficClass::kNormal) {
+    responses_.emplace(rank, Response{header, std::move(response), part_bytes});
+  } else {
+    const auto entry = background_responses_.emplace(
+        rank, Response{header, std::move(response), TransferWindow::kPartBytes});
+    send_offer(entry->second);
+    start_offer_timer();
+  }
   send_parts();
 }
 
 void ResponseSender::cancel_response(uint64_t call_id) {
-  const auto found = std::ranges::find_if(
-      responses_, [&](const auto& entry) { return entry.second.header.call_id == call_id; });
-  if (found == responses_.end()) return;
-  retained_bytes_ -= found->second.bytes.get_size();
-  responses_.erase(found);
+  for (ResponseMap* responses : {&responses_, &background_responses_}) {
+    std::erase_if(*responses, [&](const auto& entry) {
+      if (entry.second.header.call_id != call_id) return false;
+      retained_bytes_ -= entry.second.bytes.get_size();
+      return true;
+    });
+  }
   connection_.set_withheld_bytes(retained_bytes_);
 }
 
@@ -42,12 +56,18 @@ bool ResponseSender::handle_receipt() {
   const SentPart part = unconfirmed_parts_.front();
   unconfirmed_parts_.pop_front();
   unconfirmed_bytes_ -= part.size_bytes;
-  const Duration round_trip_time = loop_.get_monotonic_time() - part.send_time;
-  min_round_trip_time_ = std::min(min_round_trip_time_, round_trip_time);
-  if (part.is_background)
-    background_window_.record_receipt(part.size_bytes, round_trip_time, get_window_bytes());
+  min_round_trip_time_ =
+      std::min(min_round_trip_time_, loop_.get_monotonic_time() - part.send_time);
+  if (part.is_background) background_stream_.finish_part();
   send_parts();
   return true;
+}
+
+void ResponseSender::handle_grant(uint64_t call_id) {
+  for (auto& [rank, response] : background_responses_) {
+    if (response.header.call_id == call_id) ++response.grant_count;
+  }
+  send_parts();
 }
 
 size_t ResponseSender::get_window_bytes() const {
@@ -56,38 +76,62 @@ size_t ResponseSender::get_window_bytes() const {
                                          kMaxWindowPartCount);
 }
 
-void ResponseSender::send_parts() {
-  const MonotonicTime now = loop_.get_monotonic_time();
-  while (!responses_.empty() && unconfirmed_bytes_ < get_window_bytes()) {
-    const auto normal = std::ranges::find_if(
-        responses_, [&](const auto& entry) { return entry.second.promotion_time <= now; });
-    if (normal != responses_.end()) {
-      send_part(normal, /*is_background=*/false);
-    } else if (unconfirmed_bytes_ + BackgroundWindow::kMinSizeBytes <=
-               background_window_.get_size_bytes()) {
-      send_part(responses_.begin(), /*is_background=*/true);
-    } else {
-      break;
-    }
-  }
-  connection_.set_withheld_bytes(retained_bytes_);
+ResponseSender::ResponseMap::iterator ResponseSender::find_granted_response() {
+  return std::ranges::find_if(background_responses_,
+                              [](const auto& entry) { return entry.second.grant_count != 0; });
 }
 
-void ResponseSender::send_part(ResponseMap::iterator entry, bool is_background) {
+void ResponseSender::send_parts() {
+  while (!responses_.empty() && unconfirmed_bytes_ < get_window_bytes()) {
+    send_part(responses_, responses_.begin());
+  }
+  connection_.set_withheld_bytes(retained_bytes_);
+  if (unconfirmed_bytes_ >= get_window_bytes() || background_stream_.is_waiting() ||
+      find_granted_response() == background_responses_.end()) {
+    return;
+  }
+  background_stream_.request_part(TransferWindow::kPartBytes, [this] { send_background_part(); });
+}
+
+void ResponseSender::send_background_part() {
+  if (const auto entry = find_granted_response(); entry != background_responses_.end()) {
+    --entry->second.grant_count;
+    send_part(background_responses_, entry);
+    unconfirmed_parts_.back().is_background = true;
+  } else {
+    // Its response was cancelled.
+    background_stream_.finish_part();
+  }
+  send_parts();
+}
+
+void ResponseSender::send_part(ResponseMap& responses, ResponseMap::iterator entry) {
   Response& response = entry->second;
-  const std::string_view part = response.bytes.get_view().substr(
-      response.sent_bytes,
-      std::min(response.part_bytes, is_background
-                                        ? background_window_.get_size_bytes() - unconfirmed_bytes_
-                                        : SIZE_MAX));
+  const std::string_view part =
+      response.bytes.get_view().substr(response.sent_bytes, response.part_bytes);
   send_rpc_frame(connection_, response.header, part);
-  unconfirmed_parts_.push_back({loop_.get_monotonic_time(), part.size(), is_background});
+  unconfirmed_parts_.push_back({loop_.get_monotonic_time(), part.size()});
   unconfirmed_bytes_ += part.size();
   sent_bytes_ += part.size();
   response.sent_bytes += part.size();
   if (response.sent_bytes < response.bytes.get_size()) return;
   retained_bytes_ -= response.sent_bytes;
-  responses_.erase(entry);
+  responses.erase(entry);
+}
+
+void ResponseSender::send_offer(const Response& response) {
+  send_rpc_frame(connection_, response.header, {});
+  unconfirmed_parts_.push_back({loop_.get_monotonic_time()});
+}
+
+void ResponseSender::start_offer_timer() {
+  if (offer_timer_) return;
+  offer_timer_ = loop_.start_timer(kOfferInterval, [this] {
+    offer_timer_ = {};
+    if (background_responses_.empty()) return;
+    if (unconfirmed_parts_.empty()) send_offer(background_responses_.begin()->second);
+    start_offer_timer();
+  });
 }
 
 bool ResponseAssembler::add_part(const FrameHeader& header, std::string_view part) {
@@ -95,10 +139,31 @@ bool ResponseAssembler::add_part(const FrameHeader& header, std::string_view par
     if (header.fence > kMaxMessageBytes) return false;
     size_bytes_ = header.fence;
     buffer_ = std::make_shared_for_overwrite<char[]>(size_bytes_);
+    if (part.empty()) {
+      stream_.emplace(window_);
+      request_part(header.call_id);
+    }
   }
   if (header.fence != size_bytes_ || part.size() > size_bytes_ - filled_bytes_) return false;
+  if (stream_ && !part.empty()) {
+    if (filled_bytes_ == granted_bytes_ ||
+        part.size() != get_background_part_bytes(size_bytes_ - filled_bytes_)) {
+      return false;
+    }
+    stream_->finish_part();
+  }
   filled_bytes_ += part.copy(buffer_.get() + filled_bytes_, part.size());
   return true;
+}
+
+void ResponseAssembler::request_part(uint64_t call_id) {
+  const size_t part_bytes = get_background_part_bytes(size_bytes_ - granted_bytes_);
+  if (part_bytes == 0) return;
+  stream_->request_part(part_bytes, [=, this] {
+    granted_bytes_ += part_bytes;
+    send_rpc_frame(connection_, {FrameKind::kPartGrant, 0, call_id}, {});
+    request_part(call_id);
+  });
 }
 
 }  // namespace nyala

@@ -107,10 +107,17 @@ TEST_F(ResponsePartsTest, client_that_confirms_no_part_is_disconnected_at_the_me
   EXPECT_EQ(code, ErrorCode::kConnectionLost);
 }
 
-TEST(ResponseAssemblerTest, rejects_parts_that_contradict_the_size) {
-  EXPECT_FALSE(ResponseAssembler().add_part({.fence = kMaxMessageBytes + 1}, "a"));
-  EXPECT_FALSE(ResponseAssembler().add_part({.fence = 1}, "ab"));
-  ResponseAssembler assembler;
+TEST_F(ResponsePartsTest, assembler_rejects_parts_that_contradict_the_size_or_lack_a_grant) {
+  TransferWindow window(client_environment_->get_loop());
+  const std::unique_ptr<Connection> connection = client_environment_->get_network().open_connection(
+      address_, {.on_frame = [](SharedBytes) {}, .on_close = [](const Error&) {}});
+  const auto create_assembler = [&] { return ResponseAssembler(window, *connection); };
+  EXPECT_FALSE(create_assembler().add_part({.fence = kMaxMessageBytes + 1}, "a"));
+  EXPECT_FALSE(create_assembler().add_part({.fence = 1}, "ab"));
+  ResponseAssembler offered = create_assembler();
+  ASSERT_TRUE(offered.add_part({.fence = 2}, ""));
+  EXPECT_FALSE(offered.add_part({.fence = 2}, "ab"));
+  ResponseAssembler assembler = create_assembler();
   ASSERT_TRUE(assembler.add_part({.fence = 3}, "ab"));
   EXPECT_FALSE(assembler.add_part({.fence = 4}, "c"));
   EXPECT_FALSE(assembler.is_complete());

@@ -24,6 +24,8 @@ enum class FrameKind : uint8_t {
   kResponsePart,
   /// The caller's answer to each kResponsePart.
   kPartReceipt,
+  /// The caller allows one more part of its call's background response.
+  kPartGrant,
 };
 
 struct [[gnu::packed]] FrameHeader {

@@ -10,6 +10,7 @@
 #include "io/environment.h"
 #include "io/file/isolating_file_system.h"
 #include "io/file/posix_file_system.h"
+#include "io/heavy_work_governor.h"
 #include "io/network/socket_network.h"
 #include "io/runtime/asio_event_loop.h"
 #include "io/runtime/cpu_clock.h"
@@ -84,6 +85,7 @@ class RealEnvironment final : public Environment {
   uint64_t draw_secret() override { return read_kernel_entropy(); }
   MetricRegistry& get_metrics() override { return metrics_; }
   VersionGate& get_version_gate() override { return version_gate_; }
+  HeavyWorkGovernor& get_governor() override { return governor_; }
 
   void abort_process(const Error& reason) override {
     spdlog::critical("stopping: {}", reason);
@@ -104,6 +106,7 @@ class RealEnvironment final : public Environment {
   Random random_{read_kernel_entropy()};
   AsioEventLoop loop_;
   PriorityExecutor executor_;
+  HeavyWorkGovernor governor_{loop_, executor_.get_thread_count()};
   ThreadPool durable_writer_{"wal", 1, 0};
   std::unique_ptr<FileSystem> posix_file_system_ = create_posix_file_system(loop_, durable_writer_);
   IsolatingFileSystem file_system_{*posix_file_system_};

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/limits.h"
+#include "io/heavy_work_governor.h"
 #include "replication/rpc_methods.h"
 
 namespace nyala {
@@ -439,7 +440,10 @@ void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header,
   // The peer's clock has measured the time for which it held the echo.
   const Duration max_hold_time =
       std::max(std::ranges::max(peer.send_intervals), now.monotonic_time - peer.send_time);
-  if (peer.is_up) peer.round_trips.record_delay(*max_delay, max_hold_time / kClockDriftDivisor);
+  if (peer.is_up) {
+    peer.round_trips.record_delay(*max_delay, max_hold_time / kClockDriftDivisor);
+    environment_.get_governor().record_delay(DelaySignal::kRoundTrip, *max_delay);
+  }
   if (slow_detector_.is_long_round_trip(*max_delay))
     peer.suspect_tick_count = DelayHistory::kTickCount;
   if (!had_offset) update_clock_reference();

@@ -110,17 +110,18 @@ void ExchangeService::handle_fetch_output(const SharedBytes& encoded, RpcRespond
   Result<OutputStore::OutputHandle> output =
       resources_.outputs.find_output(request->attempt_id, request->task_id);
   if (!output) return responder.send_error(output.error());
-  Permit::submit_timed_step((*output)->get_fetch_permit(), [this, request = *request,
-                                                            output = *output, responder] {
-    Result<SharedBytes> response =
-        output->read_runs(request.partitions, request.first_run_index, false)
-            .transform([](const auto& runs) { return SharedBytes(encode_message(runs)); });
-    const bool is_heavy = output->get_fetch_permit()->get_class() == WorkClass::kHeavy;
-    environment_.get_loop().post_task([this, is_heavy, responder, response = std::move(response)] {
-      if (!response) return responder.send_error(response.error());
-      responder.send_shared_response(*response, scheduler_.choose_traffic_class(is_heavy));
-    });
-  });
+  Permit::submit_timed_step(
+      (*output)->get_fetch_permit(), [this, request = *request, output = *output, responder] {
+        Result<SharedBytes> response =
+            output->read_runs(request.partitions, request.first_run_index, false)
+                .transform([](const auto& runs) { return SharedBytes(encode_message(runs)); });
+        const bool is_heavy = output->get_fetch_permit()->get_class() == WorkClass::kHeavy;
+        environment_.get_loop().post_task([is_heavy, responder, response = std::move(response)] {
+          if (!response) return responder.send_error(response.error());
+          responder.send_shared_response(
+              *response, is_heavy ? TrafficClass::kBackground : TrafficClass::kNormal);
+        });
+      });
 }
 
 void ExchangeService::handle_retain_outputs(const SharedBytes& encoded, RpcResponder responder) {

@@ -93,6 +93,19 @@ TEST_F(PermitTest, threads_of_later_steps_are_available) {
   EXPECT_EQ(ScopedReadDueTime::get_due_time(), std::nullopt);
 }
 
+TEST_F(PermitTest, governed_limit_holds_back_only_heavy_reads_and_bulk_writes) {
+  std::vector<WorkKind> kinds;
+  queue_.set_governed_limit(0);
+  for (const WorkKind kind : {WorkKind::kHeavyRead, WorkKind::kBulkWrite, WorkKind::kShortRead}) {
+    queue_.submit_step({kind}, {}, [&, kind] { kinds.push_back(kind); });
+  }
+  simulation_->run_for(1s);
+  EXPECT_EQ(kinds, std::vector{WorkKind::kShortRead});
+  queue_.set_governed_limit(1);
+  simulation_->run_for(1s);
+  EXPECT_EQ(kinds.size(), 3);
+}
+
 TEST_F(PermitTest, queue_follows_a_changing_thread_limit) {
   queue_.set_thread_limit(0);
   for (int number = 0; number < 3; ++number) {

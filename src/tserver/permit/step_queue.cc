@@ -52,6 +52,8 @@ void StepQueue::submit_step(WorkGroup work_group, MonotonicTime due_time, Task s
   std::ranges::push_heap(group.steps, is_later);
   ++waiting_count_;
   ++step_count_;
+  group.is_governed = work_group.kind != WorkKind::kShortRead;
+  governed_count_ += group.is_governed;
   dispatch_steps(std::move(lock));
 }
 
@@ -61,8 +63,22 @@ void StepQueue::set_thread_limit(size_t thread_limit) {
   dispatch_steps(std::move(lock));
 }
 
+void StepQueue::set_governed_limit(size_t governed_limit) {
+  std::unique_lock lock(mutex_);
+  governed_limit_ = governed_limit;
+  dispatch_steps(std::move(lock));
+}
+
+Duration StepQueue::take_governed_time() {
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(governed_time_, {});
+}
+
 void StepQueue::dispatch_steps(std::unique_lock<std::mutex> lock) {
-  const size_t target_count = std::min(step_count_.load(), thread_limit_.load());
+  const size_t allowed_count =
+      std::min(governed_count_, std::max(governed_limit_, running_governed_count_));
+  const size_t target_count =
+      std::min(step_count_ - governed_count_ + allowed_count, thread_limit_.load());
   size_t added_count = target_count - std::min(target_count, dispatched_count_);
   dispatched_count_ += added_count;
   lock.unlock();
@@ -71,24 +87,32 @@ void StepQueue::dispatch_steps(std::unique_lock<std::mutex> lock) {
   }
 }
 
-StepQueue::Group& StepQueue::choose_group() {
+StepQueue::Group* StepQueue::choose_group() {
   Group* chosen = nullptr;
   for (auto entry = groups_.begin(); entry != groups_.end();) {
     Group& group = entry->second;
     if (!group.steps.empty()) {
-      if (chosen == nullptr || group.virtual_time < chosen->virtual_time) chosen = &group;
+      const bool may_start = !group.is_governed || running_governed_count_ < governed_limit_;
+      if (may_start && (chosen == nullptr || group.virtual_time < chosen->virtual_time))
+        chosen = &group;
     } else if (group.running_count == 0 && group.virtual_time <= virtual_time_) {
       entry = groups_.erase(entry);
       continue;
     }
     ++entry;
   }
-  return *chosen;
+  return chosen;
 }
 
 void StepQueue::run_first_step() {
   std::unique_lock lock(mutex_);
-  Group& group = choose_group();
+  Group* const chosen = choose_group();
+  if (chosen == nullptr) {
+    --dispatched_count_;
+    return;
+  }
+  Group& group = *chosen;
+  running_governed_count_ += group.is_governed;
   virtual_time_ = std::max(virtual_time_, group.virtual_time);
   group.virtual_time += convert_to_virtual_time(kMinStepTime, group.weight);
   ++group.running_count;
@@ -110,6 +134,11 @@ void StepQueue::run_first_step() {
   group.virtual_time +=
       convert_to_virtual_time(std::max(run_time - kMinStepTime, Duration()), group.weight);
   --group.running_count;
+  if (group.is_governed) {
+    --running_governed_count_;
+    --governed_count_;
+    governed_time_ += run_time;
+  }
   running_due_times_.erase(std::ranges::find(running_due_times_, step.due_time));
   --step_count_;
   --dispatched_count_;

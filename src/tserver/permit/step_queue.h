@@ -43,6 +43,11 @@ class StepQueue {
   void drop_steps() { groups_.clear(); }
   /// Sets how many steps may run at a time. While that is 0, none starts.
   void set_thread_limit(size_t thread_limit);
+  /// The same for the *governed* steps among them, which are all but those of kShortRead.
+  void set_governed_limit(size_t governed_limit);
+  /// Returns the time for which the governed steps that have ended since the previous call have
+  /// occupied their threads.
+  Duration take_governed_time();
   /// The steps that wait for a thread.
   size_t get_waiting_count() const { return waiting_count_; }
   /// Those and the running ones.
@@ -63,6 +68,7 @@ class StepQueue {
     /// A heap.
     std::vector<Step> steps;
     size_t running_count = 0;
+    bool is_governed = false;
     double weight = 1;
     /// The seconds of its steps over its weight, raised to virtual_time_ when it stops being idle.
     double virtual_time = 0;
@@ -72,8 +78,8 @@ class StepQueue {
   size_t count_usable_threads() const;
   /// Passes as many steps to the executor as the limit allows, and releases `lock`.
   void dispatch_steps(std::unique_lock<std::mutex> lock);
-  /// Requires mutex_ and a waiting step.
-  Group& choose_group();
+  /// Requires mutex_. Returns null if no step may start.
+  Group* choose_group();
   void run_first_step();
 
   Environment& environment_;
@@ -91,6 +97,11 @@ class StepQueue {
   std::vector<MonotonicTime> running_due_times_;
   /// The steps that the executor has, waiting or running.
   size_t dispatched_count_ = 0;
+  size_t governed_limit_ = SIZE_MAX;
+  /// The governed steps, and those of them that run.
+  size_t governed_count_ = 0;
+  size_t running_governed_count_ = 0;
+  Duration governed_time_{};
   uint64_t last_sequence_ = 0;
 };
 

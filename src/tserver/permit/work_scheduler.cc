@@ -1,6 +1,10 @@
 #include "tserver/permit/work_scheduler.h"
 
+#include <algorithm>
+#include <cmath>
 #include <utility>
+
+#include "io/heavy_work_governor.h"
 
 namespace nyala {
 namespace {
@@ -8,8 +12,9 @@ namespace {
 constexpr Duration kUpdateInterval = std::chrono::milliseconds(10);
 /// Without a light read for this long, heavy work may use all threads.
 constexpr Duration kLightReadInterval = std::chrono::seconds(1);
-/// Light reads are frequent if this many have ended within that interval.
-constexpr size_t kFrequentReadCount = 8;
+/// Bound the burst after a pause, and the pause after a long step.
+constexpr std::chrono::duration<double> kMaxCredit = std::chrono::milliseconds(5);
+constexpr std::chrono::duration<double> kMaxDebt = std::chrono::milliseconds(50);
 
 }  // namespace
 
@@ -23,6 +28,7 @@ WorkScheduler::WorkScheduler(Environment& environment, size_t memory_limit_bytes
       budget_(environment.get_executor().get_thread_count()),
       sample_time_(environment.get_loop().get_monotonic_time()) {
   heavy_queue_.set_thread_limit(environment.get_executor().get_thread_count());
+  environment.get_governor().export_metrics(environment.get_metrics());
 }
 
 void WorkScheduler::drop_work() {
@@ -45,21 +51,27 @@ void WorkScheduler::submit_bulk_write(Task step) {
   environment_.get_executor().submit_task(TaskPriority::kWrite, std::move(step));
 }
 
-TrafficClass WorkScheduler::choose_traffic_class(bool is_heavy) const {
-  const bool yields =
-      is_heavy && light_times_.size() == kFrequentReadCount &&
-      light_times_.front() > environment_.get_loop().get_monotonic_time() - kLightReadInterval;
-  return yields ? TrafficClass::kBackground : TrafficClass::kNormal;
-}
-
-void WorkScheduler::record_light_read() {
-  if (light_times_.size() == kFrequentReadCount) light_times_.pop_front();
-  last_light_time_ = light_times_.emplace_back(environment_.get_loop().get_monotonic_time());
+void WorkScheduler::record_light_read(Duration queue_wait) {
+  last_light_time_ = environment_.get_loop().get_monotonic_time();
+  HeavyWorkGovernor& governor = environment_.get_governor();
+  governor.record_light_request();
+  governor.record_delay(DelaySignal::kQueueWait, queue_wait);
 }
 
 bool WorkScheduler::has_recent_light_read() const {
   return last_light_time_.load() >
          environment_.get_loop().get_monotonic_time() - kLightReadInterval;
+}
+
+void WorkScheduler::update_governed_limit(MonotonicTime now) {
+  HeavyWorkGovernor& governor = environment_.get_governor();
+  const Duration step_time = heavy_queue_.take_governed_time();
+  governor.record_step_time(step_time);
+  const double budget = governor.get_thread_budget();
+  governed_credit_ += budget * (now - std::exchange(governed_sample_time_, now)) - step_time;
+  governed_credit_ = std::clamp(governed_credit_, -kMaxDebt, kMaxCredit);
+  heavy_queue_.set_governed_limit(
+      static_cast<size_t>(governed_credit_.count() > 0 ? std::ceil(budget) : std::floor(budget)));
 }
 
 void WorkScheduler::update_thread_limit() {
@@ -77,6 +89,7 @@ void WorkScheduler::update_thread_limit() {
              take_increase(heavy_time_, executor.get_pool_cpu_time(TaskPriority::kLongScan)),
          .has_waiting_steps = heavy_queue_.get_waiting_count() != 0});
   }
+  update_governed_limit(now);
   heavy_queue_.set_thread_limit(thread_limit);
   environment_.get_loop().start_timer(kUpdateInterval, [this] {
     // Cleared first, so that a concurrent submission is either counted here or schedules an update.

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <functional>
 #include <memory>
 
@@ -14,7 +13,8 @@
 namespace nyala {
 
 /// Light steps have their own threads. All others share the heavy ones, which have a lower priority
-/// and, while light reads keep arriving, a CpuBudget. Thread-safe.
+/// and, while light reads keep arriving, a CpuBudget. Heavy steps also stay within the thread
+/// budget of the HeavyWorkGovernor. Thread-safe.
 class WorkScheduler {
  public:
   /// See MemoryPool for the last two.
@@ -38,12 +38,8 @@ class WorkScheduler {
   /// A heavy step while light reads keep arriving, and otherwise an ordinary write.
   void submit_bulk_write(Task step);
 
-  /// The responses of heavy work yield while light reads are frequent, and not for the few of an
-  /// analyst's own statements. Requires the event loop.
-  TrafficClass choose_traffic_class(bool is_heavy) const;
-
   /// Call it on the event loop when a light read has ended.
-  void record_light_read();
+  void record_light_read(Duration queue_wait);
   MonotonicTime get_last_light_time() const { return last_light_time_; }
 
  private:
@@ -52,6 +48,7 @@ class WorkScheduler {
   bool has_recent_light_read() const;
   /// Repeats on the event loop while there are heavy steps.
   void update_thread_limit();
+  void update_governed_limit(MonotonicTime now);
 
   Environment& environment_;
   const std::shared_ptr<MemoryPool> memory_;
@@ -65,8 +62,9 @@ class WorkScheduler {
   MonotonicTime sample_time_;
   Duration process_time_{};
   Duration heavy_time_{};
-  /// Of the last few light reads.
-  std::deque<MonotonicTime> light_times_;
+  MonotonicTime governed_sample_time_;
+  /// The thread budget that heavy steps have not used. It is negative after an excess.
+  std::chrono::duration<double> governed_credit_{};
 };
 
 }  // namespace nyala

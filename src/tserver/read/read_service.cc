@@ -368,7 +368,7 @@ void ReadService::start_job(std::unique_ptr<Read> read, ReadInput input) {
   job->start_job([this, read = std::move(read)](ReadJob::Outcome outcome) mutable {
     if (read->has_plan && !read->continues_stream && outcome.response &&
         outcome.cpu_time < PermitOptions::kDefaultLightCpuTime) {
-      resources_.scheduler.record_light_read();
+      resources_.scheduler.record_light_read(outcome.queue_wait);
     }
     if (!outcome.response &&
         (std::exchange(outcome.input.runs_on_event_loop, false) || outcome.needs_more_memory)) {
@@ -451,7 +451,7 @@ void ReadService::finish_read(const Read& read, Result<std::string> response) {
   if (response) {
     return read.responder.send_shared_response(
         SharedBytes(*std::move(response)),
-        resources_.scheduler.choose_traffic_class(read.is_heavy));
+        read.is_heavy ? TrafficClass::kBackground : TrafficClass::kNormal);
   }
   const ErrorCode code = response.error().code;
   if (code == ErrorCode::kResourceExhausted) metrics.rejected_scans.Increment();

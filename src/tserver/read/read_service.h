@@ -85,7 +85,7 @@ class ReadService {
     bool has_plan = true;
     bool may_be_point_read = false;
     bool continues_stream = false;
-    /// See WorkScheduler::choose_traffic_class.
+    /// Its response is TrafficClass::kBackground.
     bool is_heavy = false;
     std::function<std::shared_ptr<ReadJob>(ReadInput)> create_job;
     RpcResponder responder;

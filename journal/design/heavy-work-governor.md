@@ -1,0 +1,57 @@
+# One governor for all heavy work
+
+**Problem.** [On 60 machines](../results/full-size-with-brownouts.md), four heavy queries raised write batches from about 80/900 to 1,129/5,577 ms, although [the link control](background-transfers.md) had worked on 12.
+
+## What the commits waited for
+
+The machines' samples of that run had the answer. Each cell is the median and the worst server, and the queries started at second 15.
+
+| Seconds | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 |
+|---|---|---|---|---|
+| Sent, MB/s | 3.7; 8.2 | 3.7; 8.2 | 63; 114 | 58; 103 |
+| Typical Raft round trip, ms | 4; 21 | 7; 25 | 24; 464 | 9; 439 |
+| The same in the earlier run | 4; 22 | 5; 73 | 15; 3,020 | 16; 6,080 |
+| Mean WAL write, ms | 0.8; 5.1 | 0.9; 8.6 | 2.0; 9.6 | 1.8; 24 |
+| Threads waiting for a core | 0.7; 2.4 | 1.5; 2.4 | 1.4; 2.2 | 1.2; 2.4 |
+| Cores of `prefault` | 0.05; 0.29 | 0.15; 0.24 | 0.21; 0.43 | 0.03; 0.42 |
+
+1. **The exchange.** The echo from a client stayed at 29/191 ms, so the queues were on the links that carried it. Each connection had its own window, whose target followed the jitter, which the queues raised. After 2 s a response became a normal one, with up to 1.5 MB in flight.
+   And the control ended when fewer than eight light reads a second *finished*. All receivers soon wait for the slowest sender, which then had 59 such windows.
+2. **The scans before it.** In seconds 15 to 20, with no exchange yet, the slowest write part of each second rose from about 90 to 900 ms, on few servers.
+
+Neither the disk nor write pressure was a cause: no write was throttled.
+
+## Design
+
+[work-scheduling.md](../../docs/internals/work-scheduling.md#the-governor) has the rules.
+
+| Question | Options | Choice |
+|---|---|---|
+| Links | A rate | It is wrong as soon as a machine loses half of its CPU time, and a queue then grows until the control reacts. A window bounds the queue at once |
+| | One window per sender | Many senders still fill one receiver's queue |
+| | **A window at each end, and grants from the receiver** | It costs a round trip per response. A part counts for 50 ms at most, which answers the earlier objection that a stalled client would hold a shared window |
+| Disk | A third budget | Heavy steps block on their reads, so the time for which they occupy threads already bounds those |
+| Starvation | Promotion after 2 s | It ended the control when it was needed. Now each budget has a floor, and a call's timeout does not end while its sender shows that it is alive |
+| Baseline | The least delay | Shared machines are seldom near it |
+| | **The mean while heavy work is at its floor** | A delay that has another cause drives the budgets to their floors, is learned there, and releases them |
+
+## On 24 machines
+
+**Question.** Does one window per machine keep commits fast beside an all-to-all exchange over real tunnels, and at what cost? Twelve servers had not shown the problem, and one machine has no such links.
+
+24 servers of 4 cores with `--memory-limit 4GiB` had 288 million rows in 1,200 tablets, with one gateway and one client: 108 cores for 17 minutes. They got 100,000 rows/s and 100 dashboard queries/s, and for 30 s two distinct counts, a join and a sort.
+Single servers lost up to 62% of their CPU time. Each row is one run, with one checked answer per query type. The first three followed a restart.
+
+| Control | Write p99 alone; beside, ms | Query p99 | Heavy queries completed |
+|---|---|---|---|
+| A window per connection | 292; 1,064 | 175; 768 | 19 |
+| The first governor | 253; 339 | 249; 252 | 8 |
+| A fixed window of 1 MiB, and all threads | 186; 896, all in the first 5 s | 150; 852 | 25 |
+| The governor with three times the tolerance | 102; 378 | 99; 278 | 11 |
+| A fixed window of 1 MiB, and governed threads | 194; 177 | 298; 160 | 14 |
+| A governed window, and all threads | 237; 195 | 209; 144 | 5 |
+| Beside two loads through the log, at 700,000 rows/s, with governed threads | 262; 240 | 347; 174 | |
+| Beside a backup on the client's own machine, with a window of 768 KiB | 125; 348 | 161; 283 | |
+
+**Wrong guess.** That delays alone could set the window. On these machines 5 to 10% of the intervals have an excessive round trip without any heavy work, so the window often sat at 128 KiB, and each stage waits for its slowest server.
+But a window can add no more delay than its size over the link's rate. So its floor is now what the link has carried in two unloaded round trips, and one slight excess cuts nothing.
