@@ -26,6 +26,8 @@ struct Dimension {
   double min_gap = 1;
   /// The part of a replica's usage that get_value measures. Null if it counts.
   double ResourceUsage::* resource = nullptr;
+  /// If set, a difference counts only as far as these ranges of the two servers are apart.
+  UsageRange ResourceUsage::* range = nullptr;
 };
 
 /// The assignable servers, and their distribution in one dimension.
@@ -79,9 +81,18 @@ class Distribution {
     const bool has_surplus =
         get_value(source) > mean || (dimension_.resource == nullptr && summary.max <= 1.04 * mean &&
                                      get_value(source) - 1 >= 0.96 * mean);
-    return has_gap(source, target) && has_surplus && get_value(target) < mean &&
-           get_value(source) - get_value(target) > 0.08 * mean;
+    return has_surplus && get_value(target) < mean &&
+           compute_lasting_difference(source, target) > std::max(dimension_.min_gap, 0.08 * mean);
   }
+
+  /// Is negative while the usage of all servers rises or falls quickly.
+  double compute_lasting_difference(const ServerLoad& source, const ServerLoad& target) const {
+    const double difference = get_value(source) - get_value(target);
+    const auto range = dimension_.range;
+    if (range == nullptr) return difference;
+    return std::min(difference, (source.usage.*range).min - (target.usage.*range).max);
+  }
+
   std::vector<ServerLoad*> servers_;
   Dimension dimension_;
   Summary cluster_summary_;
@@ -95,9 +106,10 @@ std::vector<Dimension> list_replica_dimensions(const ResourceUsage& scale) {
           {[](const ServerLoad& server) { return compute_disk_pressure(server); }, 0.05,
            &ResourceUsage::disk_bytes},
           {[](const ServerLoad& server) { return server.usage.disk_bytes; }, 0.1 * scale.disk_bytes,
-           &ResourceUsage::disk_bytes},
+           &ResourceUsage::disk_bytes, &ResourceUsage::disk_bytes_range},
           {[](const ServerLoad& server) { return server.usage.write_bytes_per_second; },
-           0.2 * scale.write_bytes_per_second, &ResourceUsage::write_bytes_per_second}};
+           0.2 * scale.write_bytes_per_second, &ResourceUsage::write_bytes_per_second,
+           &ResourceUsage::write_rate_range}};
 }
 
 /// Takes its sources and targets from one dimension, and judges the moves in all of them.

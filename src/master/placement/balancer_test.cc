@@ -132,6 +132,34 @@ TEST(Balancer, ignores_a_burst_of_writes_and_follows_a_lasting_load) {
   EXPECT_LE(measure_imbalance(model, &ResourceUsage::write_bytes_per_second).max, 1.25);
 }
 
+TEST(Balancer, moves_no_replica_during_or_after_a_load_whose_progress_differs_by_server) {
+  constexpr int kLoadSeconds = 600;
+  constexpr double kTabletBytesPerSecond = 0.3 * kMib;
+  Random random(1);
+  ClusterModel model;
+  model.add_servers(12, 3);
+  model.create_table(240);
+  ASSERT_TRUE(model.run_until_idle());
+  // A leader's tablets share its stalls, and its flushes and compactions.
+  std::map<uint64_t, double> size_factors;
+  std::map<uint64_t, double> rate_factors;
+  for (int second = 0; second < 3 * kLoadSeconds; ++second) {
+    for (const ServerId server_id : model.get_catalog().get_servers() | std::views::keys) {
+      if (second % 20 != 0) break;
+      size_factors[server_id.value] = 0.7 + 0.6 * random.draw_fraction();
+      rate_factors[server_id.value] = second < kLoadSeconds ? 2 * random.draw_fraction() : 0;
+    }
+    for (const auto& [tablet_id, tablet] : model.get_catalog().get_tablets()) {
+      const uint64_t leader_id = tablet.membership().preferred_leader();
+      const double bytes = kTabletBytesPerSecond * std::min(second, kLoadSeconds);
+      model.set_usage(tablet_id, {bytes * size_factors[leader_id],
+                                  kTabletBytesPerSecond * rate_factors[leader_id]});
+    }
+    model.run_pass();
+  }
+  EXPECT_EQ(model.get_copy_count(), 0);
+}
+
 TEST(Balancer, frees_a_nearly_full_disk_and_ignores_the_size_of_the_others) {
   ClusterModel model(kUnsmoothedOptions);
   model.add_servers(8);
