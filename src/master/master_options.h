@@ -11,9 +11,9 @@ namespace nyala {
 struct MasterOptions {
   /// For tables that do not specify one.
   uint32_t replication_factor = 3;
-  /// The number of Raft peers that placement aims to give each tablet server. Fewer peers batch
-  /// messages better, and more peers repair faster: see journal/design/copyset-placement.md.
-  uint32_t copyset_width = 10;
+  /// The number of Raft peers that placement aims to give each tablet server. Fewer peers cost
+  /// fewer frames, and more peers repair faster: see journal/design/few-peers.md.
+  uint32_t copyset_width = 4;
   /// A tablet server without a heartbeat for this long is not live, and receives no replicas.
   Duration liveness_timeout = std::chrono::seconds(3);
   /// The replicas of a server that is unresponsive for this long are replaced. It can be short,

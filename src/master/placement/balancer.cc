@@ -16,6 +16,8 @@ constexpr size_t kMaxLeaderMoveCount = 64;
 /// Bounds the duration of a pass over a cluster that no move can balance: for one target, this many
 /// sources besides its peers are searched.
 constexpr size_t kMaxSourceCount = 16;
+/// With only 4, the write rates of 600 servers with skewed tables stay 36% apart instead of 10%.
+constexpr size_t kMaxExtraPeerCount = 8;
 /// A table's replicas on one server may differ from their mean by this fraction, rounded outwards.
 constexpr double kTableSpreadTolerance = 0.25;
 
@@ -232,7 +234,7 @@ class ReplicaBalancer {
   }
 
   bool exceeds_peer_limit(const ServerLoad& target, const ServerList& staying) const {
-    const size_t max_peer_count = size_t{2} * options_.copyset_width;
+    const size_t max_peer_count = options_.copyset_width + kMaxExtraPeerCount;
     size_t target_peer_count = target.peer_ids.size();
     return std::ranges::any_of(staying, [&](const ServerLoad* peer) {
       return !target.peer_ids.contains(peer->server_id) &&

@@ -82,18 +82,27 @@ class Ring {
     return selected;
   }
 
-  /// For the tablets that do not fill a round.
+  /// For the tablets that do not fill a round. Each starts where a run of least loaded servers
+  /// does, so that the rest of that run stays within the radius.
   ServerList select_by_load() const {
     ServerList selected;
     std::vector<size_t> positions;
+    const auto get_load = [&](size_t position) {
+      const ServerLoad& server = *servers_[position % servers_.size()];
+      return std::pair(server.get_table_counts(table_id_).replica_count,
+                       server.total.replica_count);
+    };
+    const auto get_cost = [&](const ServerLoad& server, size_t position) {
+      const bool is_distant = std::ranges::any_of(
+          positions, [&](size_t other) { return get_distance(position, other) > radius_; });
+      const bool is_within_run =
+          positions.empty() && get_load(position + servers_.size() - 1) == get_load(position);
+      return std::tuple(is_distant, get_load(position), is_within_run,
+                        positions.empty() ? server.total.leader_count : 0);
+    };
     while (selected.size() < replication_factor_) {
       positions.push_back(
-          find_best_position(0, selected, [&](const ServerLoad& server, size_t position) {
-            const bool is_distant = std::ranges::any_of(
-                positions, [&](size_t other) { return get_distance(position, other) > radius_; });
-            return std::tuple(is_distant, server.get_table_counts(table_id_).replica_count,
-                              server.total.replica_count, server.total.leader_count);
-          }));
+          find_best_position(positions.empty() ? 0 : positions.back(), selected, get_cost));
       selected.push_back(servers_[positions.back()]);
     }
     return selected;

@@ -230,7 +230,7 @@ TEST(ReconcilerTest, repairs_a_cluster_of_600_servers_and_30000_tablets) {
   model.add_servers(600, 20);
   model.create_table(30'000);
   ASSERT_TRUE(model.run_until_idle(2s));
-  EXPECT_EQ(measure_spread(model, count_peers).max, 10);
+  EXPECT_EQ(measure_spread(model, count_peers).max, MasterOptions().copyset_width);
   const ServerId killed_id = model.get_catalog().get_servers().begin()->first;
   model.kill_server(killed_id);
   ASSERT_TRUE(model.run_until_idle(6s));

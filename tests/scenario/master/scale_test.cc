@@ -15,7 +15,7 @@ TEST_F(ScaleTest, manages_60_servers_and_3000_tablets) {
   EXPECT_LT(get_time() - start_time, 5s);
   EXPECT_EQ(get_count_range(&pb::ServerStatus::replica_count).max, 150);
   EXPECT_EQ(get_count_range(&pb::ServerStatus::leader_count).max, 50);
-  EXPECT_EQ(get_count_range(&pb::ServerStatus::peer_count).max, 10);
+  EXPECT_EQ(get_count_range(&pb::ServerStatus::peer_count).max, options_.master.copyset_width);
 
   find_leading_master().get_machine().kill_process();
   get_tserver(0).get_machine().kill_process();
