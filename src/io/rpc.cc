@@ -128,6 +128,7 @@ class RpcClient::Impl {
   bool is_relayed(const Address& address) const { return routes_ && routes_->is_relayed(address); }
 
   std::function<void(const Address&, bool is_rejected)> on_disconnect;
+  std::function<void(SharedBytes)> on_reverse_message;
   std::shared_ptr<ClusterPin> cluster_pin;
   absl::flat_hash_set<Address> mismatched_addresses;
 
@@ -226,6 +227,9 @@ class RpcClient::Impl {
       handle_response(channel, header, std::move(frame));
     } else if (header.kind == FrameKind::kResponsePart) {
       handle_part(channel, header, body);
+    } else if (header.kind == FrameKind::kReverseMessage && on_reverse_message &&
+               channel.connection->get_peer_role() == PeerRole::kServer) {
+      on_reverse_message(std::move(frame));
     } else if (header.kind == FrameKind::kError && !body.empty()) {
       auto error = make_error(static_cast<ErrorCode>(body.front()), "{}", body.substr(1));
       if (header.cluster_version != 0 && version_gate_.on_rejection) {
@@ -351,6 +355,10 @@ void RpcClient::set_disconnect_callback(
   impl_->on_disconnect = std::move(on_disconnect);
 }
 
+void RpcClient::set_reverse_message_handler(std::function<void(SharedBytes)> on_message) {
+  impl_->on_reverse_message = std::move(on_message);
+}
+
 void RpcClient::enable_relays(RelayFinder find_relays) {
   impl_->enable_relays(std::move(find_relays));
 }
@@ -446,6 +454,21 @@ void RpcResponder::send_bytes(std::string_view response, const SharedBytes* owne
   session->large_responses->add_response(
       header, owner != nullptr ? *owner : SharedBytes(std::string(response)), traffic_class,
       is_large ? ResponseSender::kPartBytes : response.size() / 3);
+}
+
+void RpcResponder::send_reverse_message(std::string_view prefix, const SharedBytes& suffix) const {
+  const auto session = session_.lock();
+  if (!session) return;
+  const FrameHeader header{FrameKind::kReverseMessage};
+  if (suffix.get_size() == 0) return send_rpc_frame(*session->connection, header, prefix);
+  std::string header_bytes;
+  ByteWriter(header_bytes).write_fixed(header);
+  session->connection->send_shared_frame(header_bytes.append(prefix), suffix);
+}
+
+size_t RpcResponder::get_queued_bytes() const {
+  const auto session = session_.lock();
+  return session ? session->connection->get_queued_bytes() : 0;
 }
 
 void RpcResponder::send_error(const Error& error) const {

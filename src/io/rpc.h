@@ -63,6 +63,8 @@ class RpcClient {
   /// `on_disconnect` runs when a connection is reset or cannot be established. Its second argument
   /// is Connection::is_rejected.
   void set_disconnect_callback(std::function<void(const Address&, bool is_rejected)> on_disconnect);
+  /// `on_message` gets what servers pass to RpcResponder::send_reverse_message.
+  void set_reverse_message_handler(std::function<void(SharedBytes message)> on_message);
   /// From now on, a server that answers through a relay but not directly is reached through the
   /// relay (io/rpc/route_selector.h). A change of route is a disconnection.
   void enable_relays(RelayFinder find_relays);
@@ -100,6 +102,11 @@ class RpcResponder {
   void send_shared_response(const SharedBytes& response,
                             TrafficClass traffic_class = TrafficClass::kNormal) const;
   void send_error(const Error& error) const;
+  /// Sends the concatenation on the caller's connection, where it shares packets with TCP's
+  /// acknowledgements. Requires a caller with RpcClient::set_reverse_message_handler.
+  void send_reverse_message(std::string_view prefix, const SharedBytes& suffix = {}) const;
+  /// Returns the bytes that the caller has not yet accepted, for flow control.
+  size_t get_queued_bytes() const;
   /// Returns kStaleCatalog if the server's fence has risen above the call's generation since it
   /// arrived.
   Result<void> check_fence(uint64_t fence) const {

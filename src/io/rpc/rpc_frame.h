@@ -26,6 +26,8 @@ enum class FrameKind : uint8_t {
   kPartReceipt,
   /// The caller allows one more part of its call's background response.
   kPartGrant,
+  /// A one-way message from the server. See RpcResponder::send_reverse_message.
+  kReverseMessage = 16,
 };
 
 struct [[gnu::packed]] FrameHeader {

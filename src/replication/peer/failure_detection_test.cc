@@ -14,6 +14,7 @@ using namespace std::chrono_literals;
 constexpr size_t kHostCount = 3;
 constexpr size_t kGroupCount = 30;
 constexpr TabletId kFirstTabletId{100};
+const std::string kSentFramesCounter = "nyala_raft_sent_frames_total";
 
 /// Three hosts, each of which leads a third of the groups. Host 0 leads kFirstTabletId.
 class BalancedHosts : public SimulatedHosts {
@@ -298,6 +299,62 @@ TEST(FailureDetection, an_overloaded_host_may_be_unresponsive_for_longer_until_i
   machine.set_paused(true);
   EXPECT_LT(cluster.measure_failover(), 1s);
   EXPECT_TRUE(is_down());
+}
+
+TEST(FailureDetection, a_saturated_link_may_be_silent_for_several_of_its_round_trips) {
+  BalancedHosts cluster;
+  Simulation& simulation = cluster.get_simulation();
+  // The queues are full, and three retransmissions in a row then delay one link's frames.
+  for (const SimulatedHost& host : cluster.get_hosts())
+    simulation.set_send_delay(host.name, 50ms, 1);
+  simulation.run_for(2s);
+  const double failure_count = cluster.sum_counter("nyala_raft_peer_failures_total");
+  simulation.set_link_blocked("host0", "host1", true);
+  simulation.run_for(1500ms);
+  simulation.unblock_links();
+  cluster.write_all_groups();
+  EXPECT_EQ(cluster.sum_counter("nyala_raft_peer_failures_total"), failure_count);
+
+  cluster.get_host(0).machine->cut_power();
+  EXPECT_LT(cluster.measure_failover(), 5s);
+}
+
+TEST(FailureDetection, two_peers_share_one_connection_also_after_its_reset) {
+  BalancedHosts cluster;
+  const auto count_rpc_frames = [&] {
+    return cluster.get_host(0).machine->take_usage().sent_frame_count;
+  };
+  for (size_t reset_index = 0; reset_index < kHostCount; ++reset_index) {
+    // A connection that carries frames in only one direction would need RPC pings too.
+    const double frame_count = cluster.get_host(0).get_counter_value(kSentFramesCounter);
+    count_rpc_frames();
+    cluster.get_simulation().run_for(10s);
+    EXPECT_EQ(count_rpc_frames(),
+              cluster.get_host(0).get_counter_value(kSentFramesCounter) - frame_count);
+
+    check_ok(cluster.start_write(cluster.wait_for_leader(kFirstTabletId), kFirstTabletId));
+    cluster.get_simulation().reset_connections(cluster.get_host(reset_index).name);
+    cluster.write_all_groups();
+    ASSERT_TRUE(cluster.wait_until([&] { return cluster.has_converged(kFirstTabletId); }));
+    cluster.get_simulation().run_for(10s);
+  }
+}
+
+TEST(FailureDetection, a_link_with_traffic_needs_no_probes) {
+  BalancedHosts cluster;
+  cluster.get_simulation().set_send_delay("host0", 100ms, 1);
+  cluster.write_all_groups();
+  cluster.get_simulation().set_send_delay("host0", 0ms, 0);
+  const auto count_pings = [&] { return cluster.sum_counter("nyala_raft_sent_pings_total"); };
+  const double ping_count = count_pings();
+  for (size_t step = 0; step < 500; ++step, cluster.get_simulation().run_for(2ms)) {
+    for (size_t index = 0; index < kHostCount; ++index) {
+      const TabletId tablet_id = kFirstTabletId + index;
+      check_ok(cluster.start_write(cluster.wait_for_leader(tablet_id), tablet_id));
+    }
+  }
+  // One of the three links may be idle, and gets 128 probes in each direction.
+  EXPECT_LT(count_pings() - ping_count, 300);
 }
 
 TEST(FailureDetection, an_overloaded_host_loses_no_leadership_until_it_has_recovered) {

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "common/limits.h"
+#include "common/version_gate.h"
 #include "io/heavy_work_governor.h"
 #include "replication/rpc_methods.h"
 
@@ -24,6 +25,10 @@ constexpr size_t kMinFailureTicks = kTicksPerFailureTimeout - 1;
 /// twice as long again, which prevents election storms. See journal/design/failover-stalls.md.
 constexpr size_t kOverloadTicks = 10 * kTicksPerFailureTimeout;
 constexpr size_t kMaxFailureTicks = 2 * kTicksPerFailureTimeout;
+/// The same holds for a saturated link, on which four retransmissions in a row take about this many
+/// of its typical round trips.
+constexpr int kFailureRoundTripCount = 32;
+constexpr size_t kMaxSaturatedFailureTicks = 4 * kTicksPerFailureTimeout;
 /// TCP backs off for minutes, so a connection across a partition is replaced instead.
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
@@ -48,6 +53,8 @@ enum FrameFlag : uint8_t {
   /// The body is the sender's address, instead of messages.
   kPing = 32,
   kClockSynchronized = 64,
+  /// The target may send its frames on this connection.
+  kOffersConnection = 128,
 };
 
 enum ExtraFrameFlag : uint8_t { kWalReserveLow = 1, kMasterContact = 2 };
@@ -130,6 +137,8 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
       slow_detector_(options.server_id, options.failure_timeout),
       sent_frames_(get_counter(environment.get_metrics(), "nyala_raft_sent_frames_total",
                                "Frames sent to Raft peers, pings included.")),
+      sent_pings_(get_counter(environment.get_metrics(), "nyala_raft_sent_pings_total",
+                              "Frames without a message that were sent to Raft peers.")),
       peer_failures_(get_counter(environment.get_metrics(), "nyala_raft_peer_failures_total",
                                  "Times that a Raft peer went down.")),
       slow_gauge_(get_gauge(environment.get_metrics(), "nyala_slow_server",
@@ -138,6 +147,8 @@ PeerTransport::PeerTransport(Environment& environment, const ReplicaHostOptions&
                                   "Typical round trip of the median link.")) {
   rpc_client_.set_disconnect_callback(
       [this](const Address& address, bool) { handle_disconnect(address); });
+  rpc_client_.set_reverse_message_handler(
+      [this](const SharedBytes& frame) { handle_frame(frame, nullptr); });
   rpc_client_.enable_relays([this](const Address&) { return list_relay_addresses(); });
 }
 
@@ -156,7 +167,9 @@ std::vector<Address> PeerTransport::list_relay_addresses() const {
 
 void PeerTransport::start_transport(RpcServer& rpc_server) {
   rpc_server.register_handler(kPeerFrameMethod, PeerRole::kServer,
-                              [this](SharedBytes frame, RpcResponder) { handle_frame(frame); });
+                              [this](const SharedBytes& frame, const RpcResponder& responder) {
+                                handle_frame(frame, &responder);
+                              });
   is_started_ = true;
   start_time_ = last_tick_time_ = environment_.get_loop().get_monotonic_time();
   for (auto& [server_id, peer] : peers_) open_frame(peer);
@@ -229,13 +242,16 @@ void PeerTransport::send_frame(Peer& peer) {
   if (is_ping) peer.frame += options_.address;
   const ClockReading now = clock_.read_clocks();
   const TimestampOrigin origin = options_.get_timestamp_origin();
+  const bool offers_connection =
+      options_.server_id < peer.server_id && !peer.is_relayed &&
+      environment_.get_version_gate().is_feature_enabled(kSharedPeerConnectionFeature);
   FrameHeader header{
       .format_version = kFrameFormatVersion,
       .flags = static_cast<uint8_t>(
           peer.is_inbound_alive * kReceivesFromTarget | peer.is_monitored() * kWantsPings |
           health_.is_disk_hung * kDiskHung | health_.is_disk_full * kDiskFull |
           health_.is_congested * kCongested | is_ping * kPing |
-          clock_.is_synchronized() * kClockSynchronized),
+          clock_.is_synchronized() * kClockSynchronized | offers_connection * kOffersConnection),
       .write_pressure_percent = health_.write_pressure_percent,
       .extra_flags =
           static_cast<uint8_t>(health_.is_wal_reserve_low * kWalReserveLow |
@@ -270,7 +286,7 @@ void PeerTransport::send_frame(Peer& peer) {
       // Each header overwrites bytes that were sent before it.
       char* const part = peer.frame.data() + frame_offset - sizeof header;
       std::memcpy(part, &header, sizeof header);
-      rpc_client_.send_message(peer.address, kPeerFrameMethod, {part, sizeof header + size_bytes});
+      send_part(peer, {part, sizeof header + size_bytes});
       frame_offset += size_bytes;
       header.part_offset += size_bytes;
     }
@@ -279,9 +295,8 @@ void PeerTransport::send_frame(Peer& peer) {
     send_copied_parts(offset);
     for (size_t position = 0; position < bytes.get_size(); position += kMaxPartBytes) {
       const std::string_view part = bytes.get_view().substr(position, kMaxPartBytes);
-      rpc_client_.send_shared_message(peer.address, kPeerFrameMethod,
-                                      {reinterpret_cast<const char*>(&header), sizeof header},
-                                      bytes.make_slice(part));
+      send_part(peer, {reinterpret_cast<const char*>(&header), sizeof header},
+                bytes.make_slice(part));
       header.part_offset += part.size();
     }
   }
@@ -292,13 +307,21 @@ void PeerTransport::send_frame(Peer& peer) {
       std::max(peer.send_intervals[0],
                now.monotonic_time - std::exchange(peer.send_time, now.monotonic_time));
   sent_frames_.Increment();
+  if (is_ping) sent_pings_.Increment();
   peer.frame.clear();
   peer.omitted_payloads.clear();
   if (is_ping || peer.frame.capacity() > 2 * options_.max_peer_queue_bytes)
     peer.frame.shrink_to_fit();
 }
 
-void PeerTransport::handle_frame(const SharedBytes& frame) {
+void PeerTransport::send_part(Peer& peer, std::string_view prefix, const SharedBytes& suffix) {
+  if (peer.reverse_connection) return peer.reverse_connection->send_reverse_message(prefix, suffix);
+  suffix.get_size() == 0
+      ? rpc_client_.send_message(peer.address, kPeerFrameMethod, prefix)
+      : rpc_client_.send_shared_message(peer.address, kPeerFrameMethod, prefix, suffix);
+}
+
+void PeerTransport::handle_frame(const SharedBytes& frame, const RpcResponder* responder) {
   ByteReader reader(frame.get_view());
   const auto header = reader.read_fixed<FrameHeader>();
   const ServerId sender{header.sender};
@@ -321,7 +344,7 @@ void PeerTransport::handle_frame(const SharedBytes& frame) {
     peer.is_inbound_alive = false;
     return update_peer_state(peer);
   }
-  if (!accept_header(peer, header)) return;
+  if (!accept_header(peer, header, responder)) return;
   peer.receive_time += kSlowLinkTimePerByte * static_cast<int64_t>(frame.get_size());
   if (!peer.is_up || is_ping) return;
   const std::string_view part = reader.get_remaining();
@@ -370,19 +393,25 @@ bool PeerTransport::admit_disk_generation(Peer& peer, uint64_t disk_generation,
   return true;
 }
 
-bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header) {
+bool PeerTransport::accept_header(Peer& peer, const FrameHeader& header,
+                                  const RpcResponder* responder) {
   if (header.boot_id == peer.boot_id && header.session < peer.incoming_session) return false;
+  // The frames on the peer's previous connection may be lost.
+  if (peer.reverse_connection &&
+      (responder == nullptr || !responder->has_same_connection(*peer.reverse_connection))) {
+    peer.is_inbound_alive = false;
+    update_peer_state(peer);
+  }
+  peer.offered_connection = responder != nullptr && (header.flags & kOffersConnection) != 0
+                                ? std::optional(*responder)
+                                : std::nullopt;
   const bool is_new_session =
       header.boot_id != peer.boot_id || header.session != peer.incoming_session;
   const bool was_inbound_alive = std::exchange(peer.is_inbound_alive, true);
   peer.boot_id = header.boot_id;
   peer.incoming_session = header.session;
   const size_t idle_duration = std::exchange(peer.unresponsive_tick_count, 0);
-  if (was_inbound_alive && 2 * idle_duration > kMinFailureTicks &&
-      idle_duration >= peer.longest_idle_duration) {
-    peer.longest_idle_duration = idle_duration;
-    peer.overload_tick_count = kOverloadTicks;
-  }
+  if (was_inbound_alive) peer.extend_failure_timeout(std::min(2 * idle_duration, kMaxFailureTicks));
   peer.is_outbound_alive = (header.flags & kReceivesFromTarget) != 0;
   peer.wants_pings = (header.flags & kWantsPings) != 0;
   const bool was_disk_full = peer.health.is_disk_full;
@@ -452,6 +481,12 @@ void PeerTransport::observe_clock_sample(Peer& peer, const FrameHeader& header,
   }
 }
 
+void PeerTransport::Peer::extend_failure_timeout(size_t tick_count) {
+  if (tick_count < extended_failure_tick_count) return;
+  extended_failure_tick_count = tick_count;
+  overload_tick_count = kOverloadTicks;
+}
+
 void PeerTransport::update_peer_state(Peer& peer) {
   const bool is_up = peer.is_inbound_alive && peer.is_outbound_alive && !peer.health.is_disk_hung &&
                      !health_.is_disk_hung;
@@ -462,6 +497,7 @@ void PeerTransport::update_peer_state(Peer& peer) {
   const bool is_idleness_expected =
       !peer.is_inbound_alive && !peer.is_monitored() && !peer.wants_pings;
   if (!is_idleness_expected) open_frame(peer);
+  peer.reverse_connection = is_up && !peer.is_relayed ? peer.offered_connection : std::nullopt;
   if (is_up) {
     ++peer.outgoing_session;
     peer.down_tick_count = 0;
@@ -504,10 +540,13 @@ void PeerTransport::handle_tick(bool is_copying) {
   is_saturated_ = workers.loop_load.is_saturated;
   for (auto& [server_id, peer] : peers_) {
     if (peer.overload_tick_count > 0 && --peer.overload_tick_count == 0)
-      peer.longest_idle_duration = 0;
+      peer.extended_failure_tick_count = 0;
+    peer.extend_failure_timeout(
+        std::min<size_t>(kFailureRoundTripCount * peer.timing.link.reference.typical / tick_period,
+                         kMaxSaturatedFailureTicks));
     if (peer.suspect_tick_count > 0) --peer.suspect_tick_count;
     if (++peer.unresponsive_tick_count >=
-        std::clamp(2 * peer.longest_idle_duration, kMinFailureTicks, kMaxFailureTicks)) {
+        std::max(peer.extended_failure_tick_count, kMinFailureTicks)) {
       peer.is_inbound_alive = false;
     }
     update_peer_state(peer);
@@ -594,6 +633,9 @@ void PeerTransport::probe_links(size_t remaining_count, bool probes_all_links) {
   const size_t suspect_link_count =
       std::ranges::any_of(peers_ | std::views::values, is_suspect) ? kSuspectLinkCount : 0;
   std::array<size_t, 2> counts_by_suspicion{};
+  const Duration interval =
+      options_.failure_timeout / (kTicksPerFailureTimeout * kProbesPerTick * kSuspectProbeFactor);
+  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
   bool has_probed_link = false;
   for (auto& [server_id, peer] : peers_) {
     if (!peer.is_up || !peer.shares_group) continue;
@@ -603,12 +645,13 @@ void PeerTransport::probe_links(size_t remaining_count, bool probes_all_links) {
     const bool needs_samples = counts_by_suspicion[is_suspect(peer)]++ < suspect_link_count;
     if (!is_slow && !probes_all_links && !needs_samples) continue;
     has_probed_link = true;
-    if (remaining_count % kSuspectProbeFactor == 0 || (needs_samples && !is_slow)) open_frame(peer);
+    // Any frame is a sample. The previous probe was sent a little after its timer.
+    const int64_t interval_count = needs_samples && !is_slow ? 1 : kSuspectProbeFactor;
+    if (now - peer.send_time > interval_count * interval - interval / 4) open_frame(peer);
   }
   if (!has_probed_link || remaining_count == 1) return;
   environment_.get_loop().start_timer(
-      options_.failure_timeout / (kTicksPerFailureTimeout * kProbesPerTick * kSuspectProbeFactor),
-      [=, this] { probe_links(remaining_count - 1, probes_all_links); });
+      interval, [=, this] { probe_links(remaining_count - 1, probes_all_links); });
 }
 
 Duration PeerTransport::get_own_round_trip() const {
@@ -655,7 +698,8 @@ bool PeerTransport::has_send_capacity(ServerId server_id) {
   Peer* peer = find_peer(server_id);
   if (peer == nullptr || !peer->is_up || peer->health.is_congested) return false;
   if (peer->queued_bytes + peer->get_frame_bytes() >= options_.max_peer_queue_bytes) {
-    peer->queued_bytes = rpc_client_.get_queued_bytes(peer->address);
+    peer->queued_bytes = peer->reverse_connection ? peer->reverse_connection->get_queued_bytes()
+                                                  : rpc_client_.get_queued_bytes(peer->address);
   }
   return peer->queued_bytes + peer->get_frame_bytes() < options_.max_peer_queue_bytes;
 }

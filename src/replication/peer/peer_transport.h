@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "common/feature.h"
 #include "io/rpc.h"
 #include "raft/raft_message.h"
 #include "replication/clock/peer_clock.h"
@@ -22,6 +23,9 @@ namespace nyala {
 inline constexpr size_t kTicksPerFailureTimeout = 8;
 /// A link that is probed carries at least this many frames per tick.
 inline constexpr size_t kProbesPerTick = 8;
+
+inline constexpr Feature kSharedPeerConnectionFeature{.version = 7,
+                                                      .name = "one connection between peers"};
 
 /// How the number of a server's leaderships compares with its capacity. See LeaderBalancer.
 enum class LeaderLoad : uint8_t { kNormal, kFull, kExcessive };
@@ -47,6 +51,10 @@ struct ServerHealth {
 /// a peer that is down are dropped. Whenever a message between two servers is lost, both get
 /// handle_peer_down (unless the peer already is down) and later handle_peer_up, and receive in
 /// order everything that is sent from then on.
+///
+/// While two peers are up, the one with the greater ID sends on the other's connection, so that
+/// TCP's acknowledgements need no packets of their own. It changes the connection only with its
+/// session.
 ///
 /// Thread ownership: the event loop.
 class PeerTransport {
@@ -142,6 +150,7 @@ class PeerTransport {
     bool is_monitored() const { return shares_group || is_relayed; }
     /// Includes omitted_payloads.
     size_t get_frame_bytes() const;
+    void extend_failure_timeout(size_t tick_count);
 
     ServerId server_id;
     Address address;
@@ -154,9 +163,13 @@ class PeerTransport {
     bool is_inbound_alive = false;
     size_t unresponsive_tick_count = 0;
     size_t down_tick_count = 0;
-    /// In ticks, of the recent silences that ended in time. `overload_tick_count` counts down to
-    /// when it is forgotten.
-    size_t longest_idle_duration = 0;
+    /// The connection of the peer's latest frame, if that has offered it for frames in return.
+    std::optional<RpcResponder> offered_connection;
+    /// If set, it replaces this server's own connection. Only while the peer is up.
+    std::optional<RpcResponder> reverse_connection;
+    /// The silence that its recent silences and round trips make plausible. `overload_tick_count`
+    /// counts down to when it is forgotten.
+    size_t extended_failure_tick_count = 0;
     size_t overload_tick_count = 0;
     /// The ticks for which a long round trip still makes this server probe its links.
     size_t suspect_tick_count = 0;
@@ -198,7 +211,7 @@ class PeerTransport {
     uint64_t free_disk_bytes = UINT64_MAX;
     /// That of its last frame, if ReplicaHostOptions::admit_disk_generation has found it durable.
     std::optional<uint64_t> durable_disk_generation;
-    /// An upper bound on RpcClient::get_queued_bytes.
+    /// An upper bound on the bytes that its connection has queued.
     size_t queued_bytes = 0;
   };
 
@@ -207,12 +220,14 @@ class PeerTransport {
   /// Makes send_frames send a frame to `peer`, even if it has no messages.
   void open_frame(Peer& peer);
   void send_frame(Peer& peer);
-  void handle_frame(const SharedBytes& frame);
+  void send_part(Peer& peer, std::string_view prefix, const SharedBytes& suffix = {});
+  /// `responder` is null for a frame on this server's own connection.
+  void handle_frame(const SharedBytes& frame, const RpcResponder* responder);
   /// `reader` has the body of `frame`.
   void handle_messages(Peer& peer, const SharedBytes& frame, ByteReader reader);
   bool admit_disk_generation(Peer& peer, uint64_t disk_generation, std::string_view address);
   /// Returns false for a frame of an earlier session.
-  bool accept_header(Peer& peer, const FrameHeader& header);
+  bool accept_header(Peer& peer, const FrameHeader& header, const RpcResponder* responder);
   void observe_clock_sample(Peer& peer, const FrameHeader& header, const ClockReading& now);
   void handle_disconnect(const Address& address);
   void update_peer_state(Peer& peer);
@@ -250,6 +265,7 @@ class PeerTransport {
   std::vector<Peer*> peers_with_frames_;
   std::vector<LogEntry> received_entries_;
   prometheus::Counter& sent_frames_;
+  prometheus::Counter& sent_pings_;
   prometheus::Counter& peer_failures_;
   prometheus::Gauge& slow_gauge_;
   prometheus::Gauge& round_trip_gauge_;

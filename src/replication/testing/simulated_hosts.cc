@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/version_gate.h"
 
 namespace nyala {
 namespace {
@@ -56,6 +57,10 @@ Result<void> SimulatedHosts::start_host(SimulatedHost& host) {
     host.rpc_server.reset();
     host.environment = nullptr;
   });
+  if (!host.environment->should_inject_fault("replication.previous_cluster_version")) {
+    host.environment->get_version_gate().set_min_version(kSupportedVersions.newest);
+    host.environment->get_version_gate().observe_cluster_version(kSupportedVersions.newest);
+  }
   ReplicaHostOptions options = host_options_;
   options.server_id = host.server_id;
   options.address = host.get_member().address;

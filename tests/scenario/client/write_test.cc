@@ -156,6 +156,7 @@ TEST_F(ClientWriteTest, applies_once_when_responses_are_lost) {
 
 TEST_F(ClientWriteTest, keeps_writing_to_other_tablets_while_one_has_no_majority) {
   cluster_options_.tserver_count = 12;
+  cluster_options_.master.copyset_width = 10;
   start_cluster(make_count_table(60));
   // Finds two tablets with one leader and different followers, and stops those of the first.
   find_leader(0);
