@@ -63,6 +63,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Import and restore](design/import-and-restore.md)
 - [Duplicate keys in an import](design/import-duplicate-keys.md)
 - [The records of imports without a key](design/import-records.md)
+- [Incremental backups](design/incremental-backups.md)
 - [Row numbers in secondary indexes](design/indexed-rows.md)
 - [Following a PostgreSQL publication](design/ingest-postgres.md)
 - [Ingesting a stream exactly once](design/ingest.md)

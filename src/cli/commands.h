@@ -34,7 +34,7 @@ void add_upgrade_command(CLI::App& app);
 inline const std::map<std::string, std::string> kInterchangeCommands = {
     {"import", "Upsert the rows of CSV, Parquet or JSON Lines files into a table"},
     {"export", "Write a snapshot of a table to a Parquet or CSV file"},
-    {"backup", "Write one snapshot of all or chosen tables, and their definitions, to a directory"},
+    {"backup", "Add a snapshot of all or chosen tables, and their definitions, to a backup"},
     {"restore", "Create the tables of a backup"}};
 /// That of the subcommand that nyala-ingest implements.
 inline constexpr char kIngestDescription[] = "Apply a stream of changes, each exactly once";

@@ -4,6 +4,7 @@
 
 #include "client/context.h"
 #include "client/query.h"
+#include "client/scan/consumer_operation.h"
 #include "client/scan/pollable_scanner.h"
 #include "client/snapshot/lease_thread.h"
 #include "client/write/write_rerouter.h"
@@ -195,6 +196,15 @@ Result<ChangeBatch> BlockingClient::open_change_batch(TableHandle table, std::st
   return impl_->run_operation<ChangeBatch>([&](auto on_result) {
     return get_async_client().open_change_batch(std::move(table), std::move(name), on_result,
                                                 std::move(related_tables));
+  });
+}
+
+Result<ChangeBatch> BlockingClient::open_change_batch_at(TableHandle table, std::string name,
+                                                         Timestamp until,
+                                                         std::chrono::milliseconds retention) {
+  return impl_->run_operation<ChangeBatch>([&](auto on_result) {
+    return client_internal::open_chosen_batch(*get_async_client().context_, std::move(table),
+                                              std::move(name), {until, retention}, on_result);
   });
 }
 

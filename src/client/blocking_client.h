@@ -88,6 +88,12 @@ class BlockingClient {
   Result<std::vector<ChangeConsumer>> list_consumers(TableHandle table);
   Result<ChangeBatch> open_change_batch(TableHandle table, std::string name,
                                         std::vector<TableHandle> related_tables = {});
+  /// Opens a batch that ends at `until`, which the caller has leased, so that the batches of
+  /// several tables can share a snapshot. It replaces an open batch with another end, of which the
+  /// caller must have applied nothing, and sets the retention. kSnapshotTooOld unless `until`
+  /// follows the position.
+  Result<ChangeBatch> open_change_batch_at(TableHandle table, std::string name, Timestamp until,
+                                           std::chrono::milliseconds retention);
   Result<void> acknowledge_change_batch(TableHandle table, std::string name, Timestamp until,
                                         std::vector<TableHandle> related_tables = {});
 

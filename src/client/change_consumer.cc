@@ -49,7 +49,14 @@ OperationId Client::open_change_batch(TableHandle table, std::string name,
                                       std::vector<TableHandle> related_tables) {
   return start_consumer_operation(*context_, std::move(table), std::move(name),
                                   std::move(related_tables), std::move(on_result),
-                                  &ConsumerOperation::open_batch);
+                                  &ConsumerOperation::open_batch, std::nullopt);
+}
+
+OperationId client_internal::open_chosen_batch(Context& context, TableHandle table,
+                                               std::string name, ConsumerOperation::ChosenEnd end,
+                                               Callback<ChangeBatch> on_result) {
+  return start_consumer_operation(context, std::move(table), std::move(name), {},
+                                  std::move(on_result), &ConsumerOperation::open_batch, end);
 }
 
 OperationId Client::acknowledge_change_batch(TableHandle table, std::string name, Timestamp until,

@@ -74,22 +74,32 @@ void ConsumerOperation::drop_consumer(Callback<void> on_result) {
   });
 }
 
-void ConsumerOperation::open_batch(Callback<ChangeBatch> on_result) {
+void ConsumerOperation::open_batch(std::optional<ChosenEnd> end, Callback<ChangeBatch> on_result) {
   auto on_done = [this, on_result = std::move(on_result)](const Result<void>& result) mutable {
     on_result(result.transform([this] {
       return ChangeBatch{{record_.position().timestamp()}, {record_.batch_end().timestamp()}};
     }));
   };
-  start_operation(std::move(on_done), [this] {
+  start_operation(std::move(on_done), [this, end] {
     if (!require_record()) return;
     if (record_.is_invalidated()) return finish_operation(make_invalidated_consumer_error());
+    if (end && end->until.value <= record_.position().timestamp()) {
+      return finish_operation(make_error(
+          ErrorCode::kSnapshotTooOld, "the batch must end after the position: until={} position={}",
+          end->until, record_.position().timestamp()));
+    }
     // A later end would hide the deletion of a row that a failed reader of this batch has applied.
-    if (record_.has_batch_end()) return finish_operation({});
+    if (record_.has_batch_end() && (!end || end->until.value == record_.batch_end().timestamp()))
+      return finish_operation({});
     pb::ChangeConsumer record = record_;
+    record.clear_batch_end();
+    if (end) record.set_retention_ms(end->retention.count());
     record.set_pending_lease_id((context_.environment.get_random().draw_uint64() | 2) &
                                 ~kScheduledLeaseBit);
-    replace_record(std::move(record), [this, abandoned_id = record_.pending_lease_id()] {
-      release_leases({abandoned_id}, [this] { choose_batch_end(); });
+    const std::vector abandoned_ids = {record_.pending_lease_id(), record_.batch_end().lease_id()};
+    replace_record(std::move(record), [this, end, abandoned_ids] {
+      release_leases(abandoned_ids,
+                     [this, end] { end ? refresh_ranges(end->until) : choose_batch_end(); });
     });
   });
 }
@@ -97,20 +107,23 @@ void ConsumerOperation::open_batch(Callback<ChangeBatch> on_result) {
 void ConsumerOperation::choose_batch_end() {
   const auto on_snapshot = [this](const Result<Snapshot>& snapshot) {
     if (!snapshot) return finish_operation(std::unexpected(snapshot.error()));
-    const Timestamp timestamp = snapshot->timestamp;
-    const auto has_ranges = [](const TableHandle& table) {
-      return table->partition_schema.range_key_index.has_value();
-    };
-    if (std::ranges::none_of(leased_tables_, has_ranges)) return lease_batch_end(timestamp);
-    // Nothing renews the lease, so its one request must know every range of the snapshot.
-    context_.router.fetch_tables(leased_tables_, context_.options.default_timeout,
-                                 lifetime_.guard_callback([this, timestamp](Result<void> fetched) {
-                                   fetched ? lease_batch_end(timestamp) : finish_operation(fetched);
-                                 }));
+    refresh_ranges(snapshot->timestamp);
   };
   std::vector<SnapshotTarget> targets;
   for (const TableHandle& table : leased_tables_) targets.push_back({table});
   snapshot_choice_ = std::make_unique<LatestSnapshotOperation>(context_, targets, on_snapshot);
+}
+
+void ConsumerOperation::refresh_ranges(Timestamp timestamp) {
+  const auto has_ranges = [](const TableHandle& table) {
+    return table->partition_schema.range_key_index.has_value();
+  };
+  if (std::ranges::none_of(leased_tables_, has_ranges)) return lease_batch_end(timestamp);
+  // Nothing renews the lease, so its one request must know every range of the snapshot.
+  context_.router.fetch_tables(leased_tables_, context_.options.default_timeout,
+                               lifetime_.guard_callback([this, timestamp](Result<void> fetched) {
+                                 fetched ? lease_batch_end(timestamp) : finish_operation(fetched);
+                               }));
 }
 
 void ConsumerOperation::lease_batch_end(Timestamp timestamp) {

@@ -17,13 +17,19 @@ namespace nyala::client_internal {
 /// later record can name it. The callbacks may destroy the object.
 class ConsumerOperation {
  public:
+  /// The arguments of BlockingClient::open_change_batch_at.
+  struct ChosenEnd {
+    Timestamp until;
+    std::chrono::milliseconds retention;
+  };
+
   ConsumerOperation(Context& context, TableHandle table, std::string name,
                     std::vector<TableHandle> related_tables);
 
   void list_consumers(Callback<std::vector<ChangeConsumer>> on_result);
   void create_consumer(std::chrono::milliseconds retention, Callback<void> on_result);
   void drop_consumer(Callback<void> on_result);
-  void open_batch(Callback<ChangeBatch> on_result);
+  void open_batch(std::optional<ChosenEnd> end, Callback<ChangeBatch> on_result);
   void acknowledge_batch(Timestamp until, Callback<void> on_result);
 
  private:
@@ -37,6 +43,8 @@ class ConsumerOperation {
   bool require_record();
   void replace_record(std::optional<pb::ChangeConsumer> record, Task on_replaced);
   void choose_batch_end();
+  /// Leases `timestamp` once the routes have every range of that snapshot.
+  void refresh_ranges(Timestamp timestamp);
   void lease_batch_end(Timestamp timestamp);
   /// Ignores an ID of 0, and failures, because a lease expires anyway.
   void release_leases(std::vector<uint64_t> lease_ids, Task on_released);
@@ -60,5 +68,9 @@ class ConsumerOperation {
   Timer retry_timer_;
   Lifetime lifetime_;
 };
+
+/// BlockingClient::open_change_batch_at.
+OperationId open_chosen_batch(Context& context, TableHandle table, std::string name,
+                              ConsumerOperation::ChosenEnd end, Callback<ChangeBatch> on_result);
 
 }  // namespace nyala::client_internal

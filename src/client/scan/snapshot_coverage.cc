@@ -73,13 +73,16 @@ Result<void> check_populated_state(const Context& context, const TableRoutes& ro
 }
 
 Result<void> check_change_interval(const Context& context, const Table& requested_table,
-                                   const TableRoutes& routes, Timestamp since, Timestamp until) {
+                                   const TableRoutes& routes, const ScanOptions& options,
+                                   Timestamp until) {
+  const Timestamp since = options.changes->since;
   if (since > until) {
     return make_error(ErrorCode::kInvalidArgument,
                       "the changes would start after their end: since={} until={}", since, until);
   }
   if (!since) return {};
-  RETURN_IF_ERROR(check_snapshot_coverage(context, requested_table, routes, {since}, {}));
+  if (!options.ignores_removed_ranges)
+    RETURN_IF_ERROR(check_snapshot_coverage(context, requested_table, routes, {since}, {}));
   // Unlike a historical read, a change scan returns the current columns and labels.
   RETURN_IF_ERROR(check_name_reuse(*routes.table, since));
   // A gateway has the history of its own catalog.

@@ -25,9 +25,10 @@ Result<void> check_snapshot_coverage(const Context& context, const Table& reques
 /// have answered, which shows that no refresh has replaced them.
 Result<void> check_populated_state(const Context& context, const TableRoutes& routes);
 
-/// Checks that the tablets of `routes` have all changes from `since` to `until`.
+/// Checks that the tablets of `routes` have all changes that `options` select, up to `until`.
 /// Errors: kInvalidArgument and kSnapshotTooOld.
 Result<void> check_change_interval(const Context& context, const Table& requested_table,
-                                   const TableRoutes& routes, Timestamp since, Timestamp until);
+                                   const TableRoutes& routes, const ScanOptions& options,
+                                   Timestamp until);
 
 }  // namespace nyala::client_internal

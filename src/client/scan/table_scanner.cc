@@ -185,8 +185,8 @@ Result<void> TableScanner::bind_plan() {
 
 Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
   if (options_.changes) {
-    RETURN_IF_ERROR(check_change_interval(context_, *table_, *bound_plan_->get_routes(),
-                                          options_.changes->since, snapshot.timestamp));
+    RETURN_IF_ERROR(check_change_interval(context_, *table_, *bound_plan_->get_routes(), options_,
+                                          snapshot.timestamp));
   }
   return check_snapshot_coverage(context_, *table_, *bound_plan_->get_routes(), snapshot, tablets_);
 }

@@ -1,4 +1,4 @@
-// What backup and restore share: the manifest, file checksums and the masters' DDL log.
+// What backup and restore share: the manifest and the masters' DDL log.
 #pragma once
 
 #include <span>
@@ -8,7 +8,6 @@
 #include "client/master_call.h"
 #include "interchange/backup/backup.pb.h"
 #include "interchange/progress.h"
-#include "io/file_system.h"
 
 namespace nyala {
 
@@ -18,15 +17,6 @@ inline constexpr Duration kCatalogTimeout = std::chrono::seconds(30);
 inline constexpr std::string_view kSqlDefinitions =
     "views, functions (with the CHECK constraints and defaults that call them), comments, owners, "
     "roles, grants, policies and the sequences that no default uses";
-
-/// Durable on return.
-Result<void> write_manifest(FileSystem& file_system, const std::string& directory,
-                            const pb::BackupManifest& manifest);
-Result<pb::BackupManifest> read_manifest(FileSystem& file_system, const std::string& directory);
-
-/// Returns the SHA-256 digest in hexadecimal.
-Result<std::string> hash_file(FileSystem& file_system, const std::string& path,
-                              const ProgressObserver& observer);
 
 /// Returns the DDL log through `last_position`, with each restore replaced by its nested entries.
 /// Those through `recovery_position` get precedes_recovery.

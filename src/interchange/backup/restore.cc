@@ -6,15 +6,16 @@
 #include <ranges>
 
 #include "client/restored_log.h"
-#include "common/data/hidden_key.h"
+#include "client/write/sql_values.h"
 #include "interchange/backup/backup.h"
+#include "interchange/backup/backup_maintenance.h"
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/backup/logged_row_security.h"
 #include "interchange/backup/logged_sequences.h"
 #include "interchange/backup/restored_sequences.h"
 #include "interchange/backup/rule_dependencies.h"
 #include "interchange/backup/supplied_details.h"
-#include "interchange/import/table_import.h"
+#include "interchange/backup/table_loader.h"
 #include "interchange/table_names.h"
 #include "protocol/catalog_change_methods.h"
 #include "protocol/catalog_read_methods.h"
@@ -33,10 +34,11 @@ constexpr std::string_view kStagingPrefix = "nyala_restore_";
 
 struct RestoredTable {
   pb::BackupManifest::Table source;
-  InputFile file;
-  InputFile tombstone_file;
+  /// The name that it gets. The definition has that of the backup.
+  std::string name;
   std::string staging_name;
   Schema schema;
+  std::vector<pb::BackupObject> objects;
   /// 0 until the staging table exists.
   uint64_t table_id = 0;
   /// The rules from which gateways define the table if the DDL log is not restored.
@@ -64,17 +66,18 @@ void add_null_defaults(const Schema& schema, pb::SqlRules& rules) {
 
 class Restoration {
  public:
-  Restoration(BlockingClient& client, const RestoreOptions& options, pb::BackupManifest manifest,
-              const ProgressObserver& observer)
+  Restoration(BlockingClient& client, const BackupStore& store, const RestoreOptions& options,
+              pb::BackupManifest manifest, const ProgressObserver& observer)
       : client_(client),
+        store_(store),
         options_(options),
         manifest_(add_logged_row_security(std::move(manifest))),
         logged_clauses_(parse_sequence_clauses(manifest_)),
         observer_(observer),
-        restores_ddl_log_(options.includes_ddl_log() && has_sql_statements(manifest_.ddl_log())) {}
+        restores_ddl_log_(options.includes_ddl_log() && options.new_name.empty() &&
+                          has_sql_statements(manifest_.ddl_log())) {}
 
-  /// Changes nothing.
-  Result<void> verify_backup(FileSystem& file_system) {
+  Result<void> select_tables() {
     const auto get_name = [](const auto& table) { return table.definition().name(); };
     std::vector<std::string> names;
     for (const std::string& requested_name : options_.table_names) {
@@ -94,24 +97,65 @@ class Restoration {
         observer_.report_notice(message);
         continue;
       }
-      InputFile file;
-      InputFile tombstone_file;
-      if (!options_.is_cleanup) {
-        ASSIGN_OR_RETURN(file,
-                         open_verified_file(file_system, source.file_name(), source.file_sha256()));
-      }
-      if (!options_.is_cleanup && !source.tombstone_file_name().empty()) {
-        ASSIGN_OR_RETURN(tombstone_file,
-                         open_verified_file(file_system, source.tombstone_file_name(),
-                                            source.tombstone_file_sha256()));
-      }
       ASSIGN_OR_RETURN(Schema schema, decode_schema(source.definition().schema()));
       // Every attempt uses the same name, so that it finds the leftovers of one that was killed.
-      tables_.push_back({source, std::move(file), std::move(tombstone_file),
-                         fmt::format("{}{:x}_{}", kStagingPrefix, manifest_.snapshot_timestamp(),
-                                     source.definition().table_id()),
-                         std::move(schema)});
+      std::string staging_name =
+          fmt::format("{}{:x}_{}", kStagingPrefix, manifest_.snapshot_timestamp(),
+                      source.definition().table_id());
+      if (!options_.new_name.empty())
+        staging_name += fmt::format("_{:x}", static_cast<uint32_t>(hash_bytes(options_.new_name)));
+      tables_.push_back({source, get_name(source), std::move(staging_name), std::move(schema)});
     }
+    return {};
+  }
+
+  /// Changes nothing. The digest of a remote object is checked only when it is loaded, which saves
+  /// a download.
+  Result<void> verify_objects() {
+    std::vector<pb::BackupObject> objects;
+    for (RestoredTable& table : tables_) {
+      std::set<std::string> chain_names;
+      ASSIGN_OR_RETURN(table.objects,
+                       store_.list_objects(table.source.storage().chain(), chain_names));
+      objects.append_range(table.objects);
+    }
+    return check_objects(store_, objects, /*checks_digests=*/store_.is_local(), options_.job_count,
+                         observer_);
+  }
+
+  /// Gives the only table options_.new_name, if that is set.
+  Result<void> rename_table() {
+    if (options_.new_name.empty()) return {};
+    if (tables_.size() != 1) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--as needs exactly one table, and {} are selected; name one",
+                        tables_.size());
+    }
+    RestoredTable& table = tables_[0];
+    ASSIGN_OR_RETURN(const pb::SqlRules rules,
+                     complete_sequences(table.source.definition(), manifest_, logged_clauses_));
+    const size_t dot_index = table.name.find('.');
+    const std::string schema_name =
+        !rules.details().schema_name().empty() ? rules.details().schema_name()
+        : dot_index == std::string::npos       ? "public"
+                                               : table.name.substr(0, dot_index);
+    // The table's owned sequences and partitions are in its schema.
+    const std::string prefix = join_table_name(schema_name, "");
+    const std::string name = remove_public_schema(options_.new_name);
+    if (!name.starts_with(prefix) || name == prefix ||
+        name.find('.', prefix.size()) != std::string::npos) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "--as {:?}: expected {}NAME, since the table stays in its schema", name,
+                        prefix);
+    }
+    RETURN_IF_ERROR(validate_sql_names(name, table.schema));
+    table.name = name;
+    // The live table may have the name of the key.
+    table.source.mutable_definition()
+        ->mutable_sql_rules()
+        ->mutable_details()
+        ->clear_primary_key_name();
+    if (table.source.has_objects()) table.source.mutable_objects()->set_table_name(name);
     return {};
   }
 
@@ -146,11 +190,10 @@ class Restoration {
     bool is_new_cluster = true;
     for (const auto& entry : response.tables()) {
       const std::string& name = entry.table().name();
-      if (std::ranges::contains(
-              tables_, name, [](const auto& table) { return table.source.definition().name(); })) {
+      if (std::ranges::contains(tables_, name, &RestoredTable::name)) {
         return make_error(ErrorCode::kAlreadyExists,
-                          "table \"{}\" already exists; drop or rename it, or name the tables to "
-                          "restore",
+                          "table \"{}\" already exists; drop or rename it, name the tables to "
+                          "restore, or pass --as",
                           name);
       }
       is_new_cluster &= is_staging_name(name);
@@ -182,11 +225,6 @@ class Restoration {
                           .snapshot_timestamp = {manifest_.snapshot_timestamp()}};
     for (RestoredTable& table : tables_) {
       RETURN_IF_ERROR(load_table(table));
-      if (!restores_ddl_log_) {
-        ASSIGN_OR_RETURN(table.standalone_rules,
-                         position_sequences(table.source.definition(), table.file, manifest_,
-                                            logged_clauses_, observer_));
-      }
       summary.row_count += table.source.row_count();
     }
     if (!restores_ddl_log_) {
@@ -218,7 +256,7 @@ class Restoration {
     for (const auto& entry : cluster.tables())
       keys[entry.table().name()] = describe_primary_key(entry.table());
     for (const RestoredTable& table : tables_)
-      keys[table.source.definition().name()] = describe_primary_key(table.source.definition());
+      keys[table.name] = describe_primary_key(table.source.definition());
     for (RestoredTable& table : tables_) {
       if (!table.source.has_objects()) continue;
       for (const std::string& notice :
@@ -237,8 +275,7 @@ class Restoration {
   void report_row_security() const {
     std::vector<std::string> names;
     for (const RestoredTable& table : tables_) {
-      if (table.standalone_rules.details().has_row_security())
-        names.push_back(table.source.definition().name());
+      if (table.standalone_rules.details().has_row_security()) names.push_back(table.name);
     }
     if (names.empty()) return;
     observer_.report_notice(
@@ -256,17 +293,6 @@ class Restoration {
     return std::ranges::contains(tables_, name, &RestoredTable::staging_name);
   }
 
-  Result<InputFile> open_verified_file(FileSystem& file_system, const std::string& name,
-                                       const std::string& expected_digest) const {
-    const std::string path = options_.directory + '/' + name;
-    return open_with_change_check(path, [&] -> Result<InputFile> {
-      ASSIGN_OR_RETURN(const std::string digest, hash_file(file_system, path, observer_));
-      if (digest == expected_digest) return open_parquet_file(path);
-      return make_error(ErrorCode::kCorruption, "{} is damaged: expected_sha256={} actual={}", path,
-                        expected_digest, digest);
-    });
-  }
-
   Result<pb::ListTablesResponse> list_tables() {
     pb::ListTablesRequest request;
     request.set_includes_sql_objects(true);
@@ -277,13 +303,12 @@ class Restoration {
   Result<void> check_sql_objects(const pb::ListTablesResponse& cluster) const {
     std::set<std::string> table_names;
     for (const auto& entry : cluster.tables()) table_names.insert(entry.table().name());
-    for (const RestoredTable& table : tables_) table_names.insert(table.source.definition().name());
+    for (const RestoredTable& table : tables_) table_names.insert(table.name);
     for (const RestoredTable& table : tables_) {
       pb::TableDefinition definition = table.source.definition();
-      if (std::ranges::contains(cluster.sql_objects().relation_names(), definition.name())) {
+      if (std::ranges::contains(cluster.sql_objects().relation_names(), table.name)) {
         return make_error(ErrorCode::kAlreadyExists,
-                          "a view or sequence is named \"{}\"; drop or rename it",
-                          definition.name());
+                          "a view or sequence is named \"{}\"; drop or rename it", table.name);
       }
       ASSIGN_OR_RETURN(*definition.mutable_sql_rules(),
                        complete_sequences(definition, manifest_, logged_clauses_));
@@ -324,7 +349,7 @@ class Restoration {
     return {};
   }
 
-  Result<void> load_table(const RestoredTable& restored) {
+  Result<void> load_table(RestoredTable& restored) {
     pb::GetTableRequest request;
     request.set_table_id(restored.table_id);
     request.set_wait_ms(kCatalogTimeout / std::chrono::milliseconds(1));
@@ -332,39 +357,17 @@ class Restoration {
                      call_master(client_, kGetTableMethod, request, 2 * kCatalogTimeout));
     ASSIGN_OR_RETURN(const TableHandle table, convert_table(response));
     loaded_tables_.push_back({table});
-    if (!restored.source.tombstone_file_name().empty())
-      RETURN_IF_ERROR(load_tombstones(table, restored.tombstone_file));
-    if (remove_hidden_key(table->schema).columns.empty())
-      return insert_empty_rows(table, restored.source.row_count());
-    ASSIGN_OR_RETURN(const FileConverter converter,
-                     FileConverter::create_converter(restored.file, *table, {.is_restore = true}));
-    ASSIGN_OR_RETURN(const uint64_t row_count,
-                     load_file(client_, table, restored.file, converter, observer_));
-    if (row_count == restored.source.row_count()) return {};
-    return make_error(ErrorCode::kCorruption, "{} has {} rows; expected {}", restored.file.path,
-                      row_count, restored.source.row_count());
-  }
-
-  Result<uint64_t> load_tombstones(const TableHandle& table, const InputFile& file) {
-    ASSIGN_OR_RETURN(const FileConverter converter,
-                     FileConverter::create_converter(file, *table,
-                                                     {.is_restore = true, .has_tombstones = true}));
-    return load_file(client_, table, file, converter, observer_);
-  }
-
-  /// A Parquet file without columns has no rows, so only the manifest has their number.
-  Result<void> insert_empty_rows(const TableHandle& table, uint64_t row_count) {
-    constexpr uint64_t kBatchRowCount = 65'536;
-    for (uint64_t offset = 0; offset < row_count; offset += kBatchRowCount) {
-      const std::unique_ptr<Transaction> transaction = client_.create_transaction();
-      const WriteBatch batch{{.kind = OperationKind::kInsert},
-                             {.row_count = std::min(kBatchRowCount, row_count - offset)}};
-      RETURN_IF_ERROR(client_.add_writes(*transaction, table, batch));
-      ASSIGN_OR_RETURN(const CommitResult result, client_.commit_writes(*transaction));
-      if (!result.rejected_row) continue;
-      return make_error(ErrorCode::kConflict, "table \"{}\" rejected a row: outcome={}",
-                        table->name, result.rejected_row->outcome);
-    }
+    RETURN_IF_ERROR(load_table_objects(client_, store_,
+                                       {table,
+                                        restored.source,
+                                        restored.objects,
+                                        {manifest_.snapshot_timestamp()},
+                                        options_.job_count},
+                                       observer_));
+    if (restores_ddl_log_) return {};
+    ASSIGN_OR_RETURN(restored.standalone_rules,
+                     position_sequences(client_, restored.source.definition(), table, manifest_,
+                                        logged_clauses_, observer_));
     return {};
   }
 
@@ -422,7 +425,7 @@ class Restoration {
     for (const RestoredTable& table : tables_) {
       pb::TableChange& rename = *request.add_changes();
       rename.set_table_id(table.table_id);
-      rename.set_rename_table(table.source.definition().name());
+      rename.set_rename_table(table.name);
       if (has_rules(table.source.definition().sql_rules()) ||
           (!restores_ddl_log_ && table.source.has_objects())) {
         pb::TableChange& rule_change = *request.add_changes();
@@ -438,6 +441,7 @@ class Restoration {
       creation.mutable_change()->mutable_create_table();
       *creation.mutable_table() = table.source.definition();
       creation.mutable_table()->set_table_id(table.table_id);
+      creation.mutable_table()->set_name(table.name);
       pb::SqlRules& rules = *creation.mutable_table()->mutable_sql_rules() = table.standalone_rules;
       rules.set_is_restored(true);
       add_null_defaults(table.schema, rules);
@@ -487,6 +491,7 @@ class Restoration {
   }
 
   BlockingClient& client_;
+  const BackupStore& store_;
   const RestoreOptions& options_;
   const pb::BackupManifest manifest_;
   SequenceClauses logged_clauses_;
@@ -501,10 +506,18 @@ class Restoration {
 Result<BackupSummary> restore_tables(BlockingClient& client, FileSystem& file_system,
                                      const RestoreOptions& options,
                                      const ProgressObserver& observer) {
-  ASSIGN_OR_RETURN(pb::BackupManifest manifest, read_manifest(file_system, options.directory));
-  Restoration restoration(client, options, std::move(manifest), observer);
-  RETURN_IF_ERROR(restoration.verify_backup(file_system));
+  const BackupStore store(file_system, options.directory);
+  ASSIGN_OR_RETURN(BackupPoint point, store.require_point(options.time));
+  if (point.manifest.has_ddl_log_object()) {
+    pb::BackupDdlLog log;
+    RETURN_IF_ERROR(store.read_message(point.manifest.ddl_log_object(), log));
+    point.manifest.mutable_ddl_log()->Swap(log.mutable_entries());
+  }
+  Restoration restoration(client, store, options, std::move(point.manifest), observer);
+  RETURN_IF_ERROR(restoration.select_tables());
+  if (!options.is_cleanup) RETURN_IF_ERROR(restoration.verify_objects());
   RETURN_IF_ERROR(restoration.complete_definitions());
+  RETURN_IF_ERROR(restoration.rename_table());
   if (!options.is_cleanup) RETURN_IF_ERROR(restoration.inspect_cluster());
   RETURN_IF_ERROR(restoration.drop_leftover_tables());
   if (options.is_cleanup)

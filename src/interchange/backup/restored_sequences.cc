@@ -61,6 +61,21 @@ void skip_used_value(int64_t used_value, pb::SqlRules::Sequence& sequence) {
   sequence.set_is_exhausted(next_value != sequence.next_value());
 }
 
+Result<void> skip_stored_values(BlockingClient& client, const TableHandle& table,
+                                pb::SqlRules::Sequence& sequence) {
+  const ColumnId column_id{sequence.column_id()};
+  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {&column_id, 1}));
+  const auto scanner = client.open_scanner(table, std::move(plan), {.may_reject = false});
+  while (true) {
+    ASSIGN_OR_RETURN(const std::optional<ColumnBatch> batch, client.read_batch(*scanner));
+    if (!batch) return {};
+    const Column& values = batch->columns[0];
+    for (size_t row = 0; row < batch->row_count; ++row) {
+      if (!values.is_null(row)) skip_used_value(values.get_int64(row), sequence);
+    }
+  }
+}
+
 /// Returns the name in the form of a table name.
 std::string get_full_name(const pb::SqlRules::Sequence& sequence) {
   const auto [schema_name, name] = split_qualified_name(sequence.name());
@@ -209,7 +224,8 @@ Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
   return rules;
 }
 
-Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const InputFile& file,
+Result<pb::SqlRules> position_sequences(BlockingClient& client, const pb::TableDefinition& table,
+                                        const TableHandle& loaded_table,
                                         const pb::BackupManifest& manifest,
                                         const SequenceClauses& logged_clauses,
                                         const ProgressObserver& observer) {
@@ -252,21 +268,8 @@ Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const 
     }
     sequence.set_sequence_id(std::uniform_int_distribution<uint64_t>(1)(random));
   }
-  const auto skip_stored_values = [&](const InputBatch& batch) -> Result<void> {
-    for (pb::SqlRules::Sequence* sequence : stored_sequences) {
-      const ColumnSchema* column = schema.find_column(ColumnId{sequence->column_id()});
-      const auto values =
-          convert_from_arrow(batch.rows->GetColumnByName(column->name), column->type);
-      if (!values) return std::unexpected(values.error().error);
-      for (size_t row = 0; row < values->get_row_count(); ++row) {
-        if (!values->is_null(row)) skip_used_value(values->get_int64(row), *sequence);
-      }
-    }
-    return {};
-  };
-  RETURN_IF_ERROR(process_file(
-      file, "Reading " + file.path, observer,
-      [](const InputBatch& batch) -> Result<InputBatch> { return batch; }, skip_stored_values));
+  for (pb::SqlRules::Sequence* sequence : stored_sequences)
+    RETURN_IF_ERROR(skip_stored_values(client, loaded_table, *sequence));
   return rules;
 }
 

@@ -3,7 +3,6 @@
 
 #include "interchange/backup/backup_manifest.h"
 #include "interchange/backup/sequence_clauses.h"
-#include "interchange/import/input_file.h"
 #include "protocol/catalog_read.pb.h"
 
 namespace nyala {
@@ -21,8 +20,9 @@ Result<pb::SqlRules> complete_sequences(const pb::TableDefinition& table,
                                         const SequenceClauses& logged_clauses);
 
 /// Returns the rules of `table`, in which each sequence has a new ID, and a next_value beyond both
-/// its value in `manifest` and the values of its column in `file`.
-Result<pb::SqlRules> position_sequences(const pb::TableDefinition& table, const InputFile& file,
+/// its value in `manifest` and the values of its column in `loaded_table`.
+Result<pb::SqlRules> position_sequences(BlockingClient& client, const pb::TableDefinition& table,
+                                        const TableHandle& loaded_table,
                                         const pb::BackupManifest& manifest,
                                         const SequenceClauses& logged_clauses,
                                         const ProgressObserver& observer);

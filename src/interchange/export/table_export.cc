@@ -1,9 +1,7 @@
 #include "interchange/export/table_export.h"
 
 #include <absl/strings/match.h>
-#include <arrow/api.h>
-#include <arrow/io/file.h>
-#include <parquet/arrow/writer.h>
+#include <arrow/io/interfaces.h>
 
 #include <ranges>
 
@@ -11,6 +9,7 @@
 #include "client/master_call.h"
 #include "client/write/row_selection.h"
 #include "common/data/hidden_key.h"
+#include "interchange/export/batch_writer.h"
 #include "interchange/export/csv_output.h"
 #include "interchange/ordered_tasks.h"
 #include "protocol/catalog_read_methods.h"
@@ -19,81 +18,6 @@ namespace nyala {
 namespace {
 
 constexpr Duration kListingTimeout = std::chrono::seconds(30);
-constexpr size_t kRowGroupBytes = 128 << 20;
-/// The Parquet writer encodes the columns of one call in parallel, and then waits for the slowest.
-constexpr size_t kParquetCallBytes = 16 << 20;
-/// A column with more distinct values than fit is stored plainly, and its dictionary was wasted.
-constexpr int64_t kMaxDictionaryBytes = 128 << 10;
-
-class BatchWriter {
- public:
-  virtual ~BatchWriter() = default;
-  virtual Result<void> write_batch(ColumnBatch batch) = 0;
-  virtual Result<void> finish_file() = 0;
-};
-
-/// Encodes on other threads, while the caller continues to scan.
-class ParquetWriter final : public BatchWriter {
- public:
-  static Result<std::unique_ptr<BatchWriter>> create_writer(
-      const Schema& schema, const std::shared_ptr<arrow::io::OutputStream>& output) {
-    auto writer = std::make_unique<ParquetWriter>();
-    writer->fields_ = make_arrow_schema(schema);
-    const auto properties = parquet::WriterProperties::Builder()
-                                .compression(arrow::Compression::ZSTD)
-                                ->enable_page_checksum()
-                                ->dictionary_pagesize_limit(kMaxDictionaryBytes)
-                                ->build();
-    const auto arrow_properties =
-        parquet::ArrowWriterProperties::Builder().set_use_threads(true)->build();
-    ASSIGN_OR_RETURN(writer->file_, convert_result(parquet::arrow::FileWriter::Open(
-                                        *writer->fields_, arrow::default_memory_pool(), output,
-                                        properties, arrow_properties)));
-    return writer;
-  }
-
-  Result<void> write_batch(ColumnBatch batch) override {
-    buffered_bytes_ += get_size_bytes(batch);
-    buffered_batches_.push_back(std::move(batch));
-    return buffered_bytes_ < kParquetCallBytes ? Result<void>{} : start_encoding();
-  }
-
-  Result<void> finish_file() override {
-    if (!buffered_batches_.empty()) RETURN_IF_ERROR(start_encoding());
-    RETURN_IF_ERROR(encoder_.finish_tasks());
-    return convert_result(file_->Close());
-  }
-
- private:
-  Result<void> start_encoding() {
-    buffered_bytes_ = 0;
-    return encoder_.start_task([this, batches = std::exchange(buffered_batches_, {})] mutable {
-      return encode_batches(std::move(batches));
-    });
-  }
-
-  Result<void> encode_batches(std::vector<ColumnBatch> batches) {
-    if (row_group_bytes_ >= kRowGroupBytes) {
-      RETURN_IF_ERROR(convert_result(file_->NewBufferedRowGroup()));
-      row_group_bytes_ = 0;
-    }
-    arrow::RecordBatchVector parts;
-    for (ColumnBatch& batch : batches) {
-      row_group_bytes_ += get_size_bytes(batch);
-      ASSIGN_OR_RETURN(parts.emplace_back(), convert_to_arrow(std::move(batch), fields_));
-    }
-    ASSIGN_OR_RETURN(const auto rows, convert_result(arrow::ConcatenateRecordBatches(parts)));
-    return convert_result(file_->WriteRecordBatch(*rows));
-  }
-
-  std::shared_ptr<arrow::Schema> fields_;
-  std::vector<ColumnBatch> buffered_batches_;
-  size_t buffered_bytes_ = 0;
-  /// While encoder_ has a task, only that uses these two.
-  std::unique_ptr<parquet::arrow::FileWriter> file_;
-  size_t row_group_bytes_ = 0;
-  OrderedTasks<void> encoder_{std::identity(), /*max_task_count=*/1};
-};
 
 /// Formats batches in parallel.
 class CsvWriter final : public BatchWriter {
@@ -165,34 +89,25 @@ class CsvWriter final : public BatchWriter {
   OrderedTasks<std::string> formatters_{std::bind_front(&CsvWriter::write_text, this)};
 };
 
-bool has_label_column(const ExportOptions& options) {
-  return options.changes && !options.changes->selects_tombstones;
-}
-
 Schema make_file_schema(const Schema& table_schema, const ExportOptions& options) {
-  Schema schema = options.columns.empty() ? remove_hidden_key(table_schema) : Schema();
-  for (const ColumnId id : options.columns) schema.columns.push_back(*table_schema.find_column(id));
-  if (has_label_column(options))
-    schema.columns.push_back(add_change_column(table_schema).columns.back());
+  Schema schema = remove_hidden_key(table_schema);
+  if (options.changes) schema.columns.push_back(add_change_column(table_schema).columns.back());
   return schema;
 }
 
 Result<uint64_t> write_rows(BlockingClient& client, const TableHandle& table,
                             const ExportOptions& options, const ProgressObserver& observer,
                             BatchWriter& writer) {
-  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, options.columns));
+  ASSIGN_OR_RETURN(ScanPlan plan, make_projection_plan(table->schema, {}));
   const auto scanner = client.open_scanner(
       table, std::move(plan), {.snapshot = options.snapshot, .changes = options.changes});
   const std::string stage = "Saving " + table->name;
-  const EnumLabelDecoder labels =
-      options.is_backup ? EnumLabelDecoder()
-                        : EnumLabelDecoder(table->sql_rules, table->schema, options.columns);
+  const EnumLabelDecoder labels(table->sql_rules, table->schema, {});
   uint64_t row_count = 0;
   while (true) {
     ASSIGN_OR_RETURN(std::optional<ColumnBatch> batch, client.read_batch(*scanner));
     if (!batch) break;
     row_count += batch->row_count;
-    if (options.changes && !has_label_column(options)) batch->columns.pop_back();
     labels.decode_batch(*batch);
     RETURN_IF_ERROR(writer.write_batch(*std::move(batch)));
     RETURN_IF_ERROR(observer.report_progress(
@@ -238,14 +153,14 @@ Result<uint64_t> export_table(BlockingClient& client, FileSystem& file_system,
   }
   const char delimiter = absl::EndsWithIgnoreCase(options.path, ".tsv") ? '\t' : ',';
   const Schema schema = make_file_schema(table->schema, options);
-  if (schema.columns.empty() && !options.is_backup) {
+  if (schema.columns.empty()) {
     return make_error(ErrorCode::kUnsupported,
                       "table \"{}\" has no column, so a file cannot hold its rows", table->name);
   }
   const CsvFormat csv_format(schema, table->sql_rules, delimiter);
   ASSIGN_OR_RETURN(const auto writer,
                    format == FileFormat::kParquet
-                       ? ParquetWriter::create_writer(schema, output.get_stream())
+                       ? create_parquet_writer(make_arrow_schema(schema), output.get_stream())
                        : CsvWriter::create_writer(csv_format, output.get_stream()));
   ASSIGN_OR_RETURN(const uint64_t row_count, write_rows(client, table, options, observer, *writer));
   RETURN_IF_ERROR(output.publish_file(file_system));

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "client/blocking_client.h"
-#include "interchange/export/output_file.h"
+#include "interchange/files/output_file.h"
 #include "interchange/import/input_file.h"
 #include "io/file_system.h"
 
@@ -19,12 +19,8 @@ struct ExportOptions {
   std::optional<Snapshot> snapshot;
   /// For progress reports only.
   uint64_t estimated_row_count = 0;
-  /// Writes the stored texts of enum values, which a restore needs, instead of their labels.
-  bool is_backup = false;
   /// If set, the file has these changes and their labels instead of the snapshot's rows.
   std::optional<ChangeSelection> changes;
-  /// All columns if empty.
-  std::vector<ColumnId> columns;
 };
 
 /// Returns kInvalidArgument if `table` is a materialized view that is not populated. From

@@ -3,14 +3,16 @@
 #include <absl/synchronization/mutex.h>
 #include <absl/synchronization/notification.h>
 
+#include <arrow/io/interfaces.h>
+
 #include <filesystem>
-#include <fstream>
 #include <map>
 #include <random>
 #include <thread>
 
 #include "client/master_call.h"
 #include "common/bytes.h"
+#include "interchange/files/file_access.h"
 #include "interchange/import/file_converter.h"
 #include "interchange/import/path_partitions.h"
 #include "protocol/import_record_methods.h"
@@ -37,19 +39,15 @@ Result<uint64_t> hash_input(std::span<const InputFile> files, const ProgressObse
     for (const auto& [name, value] : list_path_partitions(file.path))
       digest += fmt::format("{:?}={:?}/", name, value.value_or(""));
     digest += fmt::format("{:?}", std::filesystem::path(file.path).filename().string());
-    std::ifstream stream(file.path, std::ios::binary);
-    std::error_code ignored_error;
-    const double size_bytes =
-        std::max<double>(std::filesystem::file_size(file.path, ignored_error), 1);
-    for (double read_bytes = 0; stream; read_bytes += kHashedBlockBytes) {
+    ASSIGN_OR_RETURN(const auto stream, open_input_stream(file.path));
+    const double size_bytes = std::max<double>(stream->GetSize().ValueOr(0), 1);
+    for (size_t offset = 0, block_bytes = block.size(); block_bytes == block.size();
+         offset += block_bytes) {
       RETURN_IF_ERROR(
-          observer.report_progress("Hashing " + file.path, std::min(read_bytes / size_bytes, 1.0)));
-      stream.read(block.data(), std::ssize(block));
-      digest +=
-          fmt::format("{:016x}", hash_bytes(std::string_view(block).substr(0, stream.gcount())));
+          observer.report_progress("Hashing " + file.path, std::min(offset / size_bytes, 1.0)));
+      ASSIGN_OR_RETURN(block_bytes, convert_result(stream->Read(std::ssize(block), block.data())));
+      digest += fmt::format("{:016x}", hash_bytes(std::string_view(block).substr(0, block_bytes)));
     }
-    if (!stream.eof())
-      return make_error(ErrorCode::kIoError, "{}: the file cannot be read", file.path);
   }
   return hash_bytes(digest);
 }

@@ -32,15 +32,6 @@ bool is_common_null_spelling(std::string_view text) {
                                absl::AsciiStrToLower(text));
 }
 
-void prepend_hidden_keys(const InputBatch& batch, std::array<int64_t, 2> first_key,
-                         ColumnBatch& rows) {
-  rows.columns.insert(rows.columns.begin(), first_key.size(), Column({TypeKind::kInt64}));
-  for (int64_t row = 0; row < batch.rows->num_rows(); ++row) {
-    rows.columns[0].append_int64(first_key[0] + batch.get_position(row));
-    rows.columns[1].append_int64(first_key[1]);
-  }
-}
-
 /// Makes a JSON document of each value that the file has as a string. Requires valid UTF-8.
 Column quote_json_strings(const Column& values, const std::vector<bool>& is_string) {
   Column documents(values.get_type());
@@ -100,6 +91,15 @@ std::array<int64_t, 2> generate_hidden_key() {
       .generate_key();
 }
 
+void prepend_hidden_keys(const InputBatch& batch, std::array<int64_t, 2> first_key,
+                         ColumnBatch& rows) {
+  rows.columns.insert(rows.columns.begin(), first_key.size(), Column({TypeKind::kInt64}));
+  for (int64_t row = 0; row < batch.rows->num_rows(); ++row) {
+    rows.columns[0].append_int64(first_key[0] + batch.get_position(row));
+    rows.columns[1].append_int64(first_key[1]);
+  }
+}
+
 const ColumnSchema* match_column(const Schema& schema, const std::string& field_name) {
   if (const ColumnSchema* column = schema.find_column(field_name)) return column;
   auto matches = std::views::filter(
@@ -139,11 +139,10 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
   converter.sql_rules_ = table.sql_rules;
   converter.options_ = options;
   converter.file_format_ = file.format;
-  if (!options.is_restore)
-    converter.label_field_index_ = find_label_field(file, converter.visible_schema_);
+  converter.label_field_index_ = find_label_field(file, converter.visible_schema_);
   ASSIGN_OR_RETURN(const arrow::FieldVector fields, converter.match_fields(file));
   for (const ColumnSchema& column : converter.visible_schema_.columns) {
-    if (!options.has_tombstones && !column.is_nullable && is_null(column.default_value) &&
+    if (!column.is_nullable && is_null(column.default_value) &&
         !std::ranges::contains(fields, column.name, &arrow::Field::name)) {
       return make_error(
           ErrorCode::kInvalidArgument,
@@ -153,8 +152,7 @@ Result<FileConverter> FileConverter::create_converter(const InputFile& file, con
   }
   ASSIGN_OR_RETURN(const auto field_converter,
                    ArrowWriteConverter::create_converter(
-                       converter.visible_schema_, arrow::Schema(fields),
-                       {options.has_tombstones ? OperationKind::kDelete : OperationKind::kUpsert}));
+                       converter.visible_schema_, arrow::Schema(fields), {OperationKind::kUpsert}));
   converter.spec_ = field_converter.get_spec();
   RETURN_IF_ERROR(converter.check_sql_rules(converter.spec_));
   RETURN_IF_ERROR(converter.detect_formats(file));
@@ -226,7 +224,7 @@ std::expected<Column, ConversionError> FileConverter::convert_column(
       format_for_sql_type(*batch.rows, source.field_index, type).and_then([&](const auto& array) {
         return convert_input_column(array, column.type, source.format);
       });
-  if (!values || options_.is_restore) return values;
+  if (!values) return values;
   if (is_numeric_text(type)) values = parse_numerics(*values, source.format.number_style);
   if (values && type && type->name == "numeric" && type->modifier)
     values = reject_rounding(*std::move(values), *type);
@@ -295,7 +293,6 @@ Result<std::vector<WriteBatch>> FileConverter::convert_batch(const InputBatch& b
   ASSIGN_OR_RETURN(write.rows, convert_columns(batch, ids));
   if (has_hidden_key(schema_)) prepend_hidden_keys(batch, first_hidden_key_, write.rows);
   const size_t key_column_count = schema_.key_columns.size();
-  if (options_.is_restore) return split_oversized_rows(std::move(write), key_column_count);
   if (const Result<void> valid = validate_write_batch(schema_, write); !valid) {
     return add_context(valid.error(),
                        fmt::format("counting rows from 0 at {}", batch.describe_position(0)));

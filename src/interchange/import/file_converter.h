@@ -29,6 +29,9 @@ Result<void> check_numeric_scale(const SqlType& type, std::string_view text);
 
 /// Returns the values of kHiddenKeyColumns for the first row of a new writer.
 std::array<int64_t, 2> generate_hidden_key();
+/// Inserts the hidden key columns, derived from `first_key` and the positions of the batch's rows.
+void prepend_hidden_keys(const InputBatch& batch, std::array<int64_t, 2> first_key,
+                         ColumnBatch& rows);
 
 struct ConversionOptions {
   /// If absent, each column's values in the first block of a file decide these two for that column.
@@ -39,11 +42,6 @@ struct ConversionOptions {
   bool ignores_unknown_columns = false;
   /// See ClientOptions.
   bool ignores_sql_rules = false;
-  /// The rows come from a backup, so they are kept as they were stored. That includes the invalid
-  /// values and oversized rows that earlier versions accepted.
-  bool is_restore = false;
-  /// Each row is the key and the version of a deletion.
-  bool has_tombstones = false;
 };
 
 /// Thread-safe once created.

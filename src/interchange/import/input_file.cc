@@ -9,6 +9,8 @@
 #include <filesystem>
 #include <tuple>
 
+#include "interchange/files/file_access.h"
+
 namespace nyala {
 namespace {
 
@@ -16,6 +18,11 @@ namespace {
 using FileVersion = std::tuple<dev_t, ino_t, off_t, time_t, int64_t>;
 
 std::optional<FileVersion> read_file_version(const std::string& path) {
+  if (is_object_uri(path)) {
+    const Result<FileEntry> entry = get_file_entry(path);
+    if (!entry) return std::nullopt;
+    return FileVersion(0, 0, entry->size_bytes, 0, entry->modification_time);
+  }
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return std::nullopt;
   return FileVersion(status.st_dev, status.st_ino, status.st_size, status.st_mtim.tv_sec,

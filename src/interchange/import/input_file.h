@@ -1,6 +1,8 @@
 // CSV, JSON Lines and Parquet files as repeatable streams of Arrow record batches.
 #pragma once
 
+#include <arrow/io/type_fwd.h>
+
 #include <deque>
 #include <functional>
 #include <memory>
@@ -117,22 +119,26 @@ Result<InputFile> open_csv_file(const TextSource& source, const CsvOptions& opti
                                 const CsvTarget& target, const ProgressObserver& observer);
 /// Reads the whole file to find its fields.
 Result<InputFile> open_json_lines_file(const TextSource& source, const ProgressObserver& observer);
-Result<InputFile> open_parquet_file(const std::string& path);
+/// If `contents` is set, the result keeps it and reads it instead of `path`.
+Result<InputFile> open_parquet_file(
+    const std::string& path, std::shared_ptr<arrow::io::RandomAccessFile> contents = nullptr);
 
 /// Decodes the blocks of `reader` and calls `transform` on each, in parallel. Passes the results to
 /// `consume` on the calling thread, in file order. Stops at the first error in that order.
 template <class Transform, class Consume>
 Result<void> process_blocks(BlockReader reader, std::string_view stage,
                             const ProgressObserver& observer, const Transform& transform,
-                            const Consume& consume) {
+                            const Consume& consume, size_t task_count = get_default_task_count()) {
   using Output = std::invoke_result_t<Transform, const InputBatch&>::value_type;
   std::deque<double> end_fractions;
-  OrderedTasks<Output> tasks([&](Result<Output> output) -> Result<void> {
-    RETURN_IF_ERROR(std::move(output).and_then(consume));
-    const double end_fraction = end_fractions.front();
-    end_fractions.pop_front();
-    return observer.report_progress(stage, end_fraction);
-  });
+  OrderedTasks<Output> tasks(
+      [&](Result<Output> output) -> Result<void> {
+        RETURN_IF_ERROR(std::move(output).and_then(consume));
+        const double end_fraction = end_fractions.front();
+        end_fractions.pop_front();
+        return observer.report_progress(stage, end_fraction);
+      },
+      task_count);
   Result<std::optional<InputBlock>> block = reader();
   for (; block && *block; block = reader()) {
     end_fractions.push_back((*block)->end_fraction);
@@ -149,9 +155,9 @@ Result<void> process_blocks(BlockReader reader, std::string_view stage,
 template <class Transform, class Consume>
 Result<void> process_file(const InputFile& file, std::string_view stage,
                           const ProgressObserver& observer, const Transform& transform,
-                          const Consume& consume) {
+                          const Consume& consume, size_t task_count = get_default_task_count()) {
   const Result<void> result = file.open_reader().and_then([&](BlockReader reader) {
-    return process_blocks(std::move(reader), stage, observer, transform, consume);
+    return process_blocks(std::move(reader), stage, observer, transform, consume, task_count);
   });
   return result ? result : add_context(result.error(), file.path);
 }

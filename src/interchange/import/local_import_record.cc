@@ -11,6 +11,8 @@
 #include "common/bytes.h"
 #include "interchange/import/file_converter.h"
 
+#include "interchange/files/file_access.h"
+
 namespace nyala {
 namespace {
 
@@ -31,6 +33,11 @@ uint64_t hash_import(const Table& table, const auto& table_identity,
                      std::span<const InputFile> files) {
   std::string identity = fmt::format("{} {}", table.cluster_id, table_identity);
   for (const InputFile& file : files) {
+    if (is_object_uri(file.path)) {
+      const FileEntry entry = get_file_entry(file.path).value_or(FileEntry());
+      identity += fmt::format(" {:?} {} {}", file.path, entry.size_bytes, entry.modification_time);
+      continue;
+    }
     std::error_code error;
     identity += fmt::format(" {:?} {} {}", fs::canonical(file.path, error).string(),
                             fs::file_size(file.path, error),

@@ -9,6 +9,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "interchange/files/file_access.h"
 #include "interchange/import/input_file.h"
 #include "interchange/import/parquet_columns.h"
 
@@ -16,6 +17,9 @@ namespace nyala {
 namespace {
 
 constexpr int64_t kBlockBytes = 4 << 20;
+/// Per column. Each read of an object is a request.
+constexpr int64_t kLocalBufferBytes = 256 << 10;
+constexpr int64_t kObjectBufferBytes = 4 << 20;
 constexpr int64_t kMaxBlockCellCount = 400'000;
 /// Decoding fewer rows does not repay a task per column.
 constexpr int64_t kMinParallelRowCount = 256;
@@ -163,15 +167,16 @@ arrow::Result<ReadSettings> choose_read_settings(parquet::ParquetFileReader& fil
 class ParquetBlockReader {
  public:
   /// `settings` are chosen if they are absent.
-  static arrow::Result<ParquetBlockReader> open_file(const std::string& path,
-                                                     std::optional<ReadSettings> settings) {
+  static arrow::Result<ParquetBlockReader> open_file(
+      std::shared_ptr<arrow::io::RandomAccessFile> input, int64_t buffer_bytes,
+      std::optional<ReadSettings> settings) {
     // Buffered streams without prefetching keep memory independent of the size of a row group.
     parquet::ReaderProperties properties;
     properties.enable_buffered_stream();
-    properties.set_buffer_size(256 << 10);
+    properties.set_buffer_size(buffer_bytes);
     properties.set_page_checksum_verification(true);
     parquet::arrow::FileReaderBuilder builder;
-    ARROW_RETURN_NOT_OK(builder.OpenFile(path, /*memory_map=*/false, properties));
+    ARROW_RETURN_NOT_OK(builder.Open(std::move(input), properties));
     if (!settings) {
       ARROW_ASSIGN_OR_RAISE(settings, choose_read_settings(*builder.raw_reader()));
     }
@@ -255,15 +260,21 @@ class ParquetBlockReader {
 
 }  // namespace
 
-Result<InputFile> open_parquet_file(const std::string& path) {
-  ASSIGN_OR_RETURN(const ParquetBlockReader first_reader,
-                   convert_result(ParquetBlockReader::open_file(path, std::nullopt)));
+Result<InputFile> open_parquet_file(const std::string& path,
+                                    std::shared_ptr<arrow::io::RandomAccessFile> contents) {
+  const auto open_reader = [path, contents = std::move(contents)](
+                               std::optional<ReadSettings> settings) -> Result<ParquetBlockReader> {
+    ASSIGN_OR_RETURN(auto input, contents ? contents : open_input_stream(path));
+    const bool is_remote = !contents && is_object_uri(path);
+    return convert_result(ParquetBlockReader::open_file(
+        std::move(input), is_remote ? kObjectBufferBytes : kLocalBufferBytes, settings));
+  };
+  ASSIGN_OR_RETURN(const ParquetBlockReader first_reader, open_reader(std::nullopt));
   InputFile file{.path = path, .format = FileFormat::kParquet};
   ASSIGN_OR_RETURN(file.fields, convert_result(first_reader.make_fields()));
   file.row_count = first_reader.get_total_row_count();
-  file.open_reader = [path, settings = first_reader.get_settings()] -> Result<BlockReader> {
-    ASSIGN_OR_RETURN(ParquetBlockReader reader,
-                     convert_result(ParquetBlockReader::open_file(path, settings)));
+  file.open_reader = [open_reader, settings = first_reader.get_settings()] -> Result<BlockReader> {
+    ASSIGN_OR_RETURN(ParquetBlockReader reader, open_reader(settings));
     return [reader = std::move(reader)] mutable { return convert_result(reader.read_block()); };
   };
   return file;

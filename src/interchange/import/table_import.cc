@@ -14,6 +14,7 @@
 #include "client/write/sql_values.h"
 #include "common/data/hidden_key.h"
 #include "common/version_gate.h"
+#include "interchange/files/file_access.h"
 #include "interchange/import/cluster_import_record.h"
 #include "interchange/import/duplicate_keys.h"
 #include "interchange/import/local_import_record.h"
@@ -59,10 +60,38 @@ bool has_contents(const InputFile& file) {
   return file.fields->num_fields() > 0 || file.row_count > 0;
 }
 
+/// Replaces each directory by its files. Hive and Spark start the names of other files with _ or a
+/// dot.
+Result<std::vector<std::string>> expand_directories(std::span<const std::string> paths) {
+  std::vector<std::string> files;
+  for (const std::string& path : paths) {
+    const Result<FileEntry> target = get_file_entry(path);
+    if (!target && is_object_uri(path)) return std::unexpected(target.error());
+    if (!target || !target->is_directory) {
+      files.push_back(path);
+      continue;
+    }
+    const size_t earlier_count = files.size();
+    ASSIGN_OR_RETURN(const auto entries, list_file_entries(path, /*is_recursive=*/true));
+    for (const FileEntry& entry : entries) {
+      const bool is_hidden = std::ranges::any_of(
+          std::filesystem::path(entry.name), [](const std::filesystem::path& component) {
+            const std::string& name = component.native();
+            return name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
+          });
+      if (!entry.is_directory && !is_hidden)
+        files.push_back(path + (path.ends_with('/') ? "" : "/") + entry.name);
+    }
+    if (files.size() == earlier_count)
+      return make_error(ErrorCode::kInvalidArgument, "{}: the directory has no file", path);
+  }
+  return files;
+}
+
 Result<InputFile> open_input_file(const std::string& path, const ImportOptions& options,
                                   const CsvTarget& target, const ProgressObserver& observer) {
   std::error_code error;
-  if (!std::filesystem::is_regular_file(path, error)) {
+  if (!is_object_uri(path) && !std::filesystem::is_regular_file(path, error)) {
     return make_error(ErrorCode::kInvalidArgument, "{}",
                       error ? error.message() : "expected a regular file, since it is read twice");
   }
@@ -189,7 +218,8 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   }
 
   InputSize declared_size;
-  for (const std::string& path : options.paths) {
+  ASSIGN_OR_RETURN(const auto paths, expand_directories(options.paths));
+  for (const std::string& path : paths) {
     Result<InputFile> file = open_partitioned_file(path, options, plan.table, csv_target, observer);
     if (!file) return add_context(file.error(), path);
     declared_size.row_count += file->row_count;
@@ -213,24 +243,6 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
   return plan;
 }
 
-/// Returns `table` with the routes for loading `file`, which also works without an expansion. It
-/// keeps the definition, by which the client detects that a name has been reused.
-TableHandle expand_table(BlockingClient& client, const TableHandle& table, const InputFile& file) {
-  std::error_code error;
-  if (!table->is_small || std::filesystem::file_size(file.path, error) < kBulkLoadFileBytes ||
-      error)
-    return table;
-  pb::ExpandTablesRequest request;
-  request.add_table_ids(table->id.value);
-  request.set_wait_ms(kMaxExpansionWait / std::chrono::milliseconds(1));
-  return call_master(client, kExpandTablesMethod, request, 2 * kMaxExpansionWait)
-      .and_then([&](const pb::ExpandTablesResponse&) { return client.open_table(table->id); })
-      .transform([&](const TableHandle& expanded) {
-        return client_internal::merge_splits(table, *expanded);
-      })
-      .value_or(table);
-}
-
 /// `record` may be null.
 Result<void> load_atomically(ConnectOptions options, const ImportPlan& plan, ImportRecord* record,
                              const ProgressObserver& observer) {
@@ -238,7 +250,8 @@ Result<void> load_atomically(ConnectOptions options, const ImportPlan& plan, Imp
   ASSIGN_OR_RETURN(const auto owned_client, BlockingClient::create_client(options));
   BlockingClient& client = *owned_client;
   TableHandle table = plan.table;
-  for (const InputFile& file : plan.files) table = expand_table(client, table, file);
+  for (const InputFile& file : plan.files)
+    table = expand_table(client, table, get_file_size(file.path));
   const std::unique_ptr<Transaction> transaction = client.create_transaction();
   const auto add_writes = [&](const std::vector<WriteBatch>& writes) -> Result<void> {
     for (const WriteBatch& write : writes)
@@ -332,6 +345,33 @@ std::string make_session_name(const std::string& source_path) {
       (std::filesystem::current_path(ignored_error) / source_path).lexically_normal().string());
 }
 
+/// Upserts the rows of `file`, those of one key in order, and returns their count once all are
+/// acknowledged.
+Result<uint64_t> load_file(BlockingClient& client, const TableHandle& table, const InputFile& file,
+                           const FileConverter& converter, const ProgressObserver& observer) {
+  ConnectOptions options = client.get_options();
+  options.client.trusts_sql_values = true;  // FileConverter has normalized them.
+  ASSIGN_OR_RETURN(const auto writer,
+                   BulkWriter::create_writer(std::move(options),
+                                             expand_table(client, table, get_file_size(file.path)),
+                                             make_session_name(file.path)));
+  uint64_t row_count = 0;
+  using Block = std::pair<int64_t, EncodedRows>;
+  const auto encode_rows = [&](const InputBatch& batch) -> Result<Block> {
+    ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
+    ASSIGN_OR_RETURN(EncodedRows rows, writer->encode_rows(writes));
+    return Block(batch.rows->num_rows(), std::move(rows));
+  };
+  const auto submit_rows = [&](Block block) {
+    row_count += block.first;
+    return writer->write_rows(std::move(block.second));
+  };
+  RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer, encode_rows, submit_rows));
+  if (const Result<Timestamp> result = writer->finish_writes(); !result)
+    return add_context(result.error(), file.path);
+  return row_count;
+}
+
 /// The message of an error says whether rows were written.
 Result<void> load_files(BlockingClient& client, const ImportPlan& plan, bool is_atomic,
                         ImportRecord* record, std::string_view retry_advice,
@@ -355,28 +395,17 @@ Result<void> load_files(BlockingClient& client, const ImportPlan& plan, bool is_
 
 }  // namespace
 
-Result<uint64_t> load_file(BlockingClient& client, const TableHandle& table, const InputFile& file,
-                           const FileConverter& converter, const ProgressObserver& observer) {
-  ConnectOptions options = client.get_options();
-  options.client.trusts_sql_values = true;  // FileConverter has normalized them.
-  ASSIGN_OR_RETURN(const auto writer,
-                   BulkWriter::create_writer(std::move(options), expand_table(client, table, file),
-                                             make_session_name(file.path)));
-  uint64_t row_count = 0;
-  using Block = std::pair<int64_t, EncodedRows>;
-  const auto encode_rows = [&](const InputBatch& batch) -> Result<Block> {
-    ASSIGN_OR_RETURN(const std::vector<WriteBatch> writes, converter.convert_batch(batch));
-    ASSIGN_OR_RETURN(EncodedRows rows, writer->encode_rows(writes));
-    return Block(batch.rows->num_rows(), std::move(rows));
-  };
-  const auto submit_rows = [&](Block block) {
-    row_count += block.first;
-    return writer->write_rows(std::move(block.second));
-  };
-  RETURN_IF_ERROR(process_file(file, "Loading " + file.path, observer, encode_rows, submit_rows));
-  if (const Result<Timestamp> result = writer->finish_writes(); !result)
-    return add_context(result.error(), file.path);
-  return row_count;
+TableHandle expand_table(BlockingClient& client, const TableHandle& table, uint64_t load_bytes) {
+  if (!table->is_small || load_bytes < kBulkLoadFileBytes) return table;
+  pb::ExpandTablesRequest request;
+  request.add_table_ids(table->id.value);
+  request.set_wait_ms(kMaxExpansionWait / std::chrono::milliseconds(1));
+  return call_master(client, kExpandTablesMethod, request, 2 * kMaxExpansionWait)
+      .and_then([&](const pb::ExpandTablesResponse&) { return client.open_table(table->id); })
+      .transform([&](const TableHandle& expanded) {
+        return client_internal::merge_splits(table, *expanded);
+      })
+      .value_or(table);
 }
 
 Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& options,

@@ -50,9 +50,8 @@ struct ImportSummary {
 Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& options,
                                    const ProgressObserver& observer);
 
-/// Upserts the rows of `file`, those of one key in order, and returns their count once all are
-/// acknowledged.
-Result<uint64_t> load_file(BlockingClient& client, const TableHandle& table, const InputFile& file,
-                           const FileConverter& converter, const ProgressObserver& observer);
+/// Returns `table` with the routes for loading files of `load_bytes`, which also works without an
+/// expansion. It keeps the definition, by which the client detects that a name has been reused.
+TableHandle expand_table(BlockingClient& client, const TableHandle& table, uint64_t load_bytes);
 
 }  // namespace nyala

@@ -10,6 +10,8 @@
 
 #include <algorithm>
 
+#include "interchange/files/file_access.h"
+
 namespace nyala {
 namespace {
 
@@ -59,7 +61,7 @@ int64_t count_line_breaks(std::string_view text) {
 
 Result<TextChunkReader> TextChunkReader::open_file(const TextSource& source) {
   TextChunkReader reader;
-  ASSIGN_OR_RETURN(reader.file_, convert_result(arrow::io::ReadableFile::Open(source.path)));
+  ASSIGN_OR_RETURN(reader.file_, open_input_stream(source.path));
   reader.stream_ = reader.file_;
   if (absl::EndsWithIgnoreCase(source.path, ".gz")) {
     ASSIGN_OR_RETURN(const auto codec,

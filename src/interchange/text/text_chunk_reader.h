@@ -47,7 +47,7 @@ class TextChunkReader {
  private:
   Result<void> fill_buffer(size_t size_bytes);
 
-  std::shared_ptr<arrow::io::ReadableFile> file_;
+  std::shared_ptr<arrow::io::RandomAccessFile> file_;
   std::shared_ptr<arrow::io::InputStream> stream_;
   std::string buffer_;
   int64_t line_number_ = 1;

@@ -1,4 +1,5 @@
 import pytest
+from object_server import ObjectServer
 
 
 @pytest.fixture
@@ -9,3 +10,15 @@ def write_file(tmp_path):
         return path
 
     return write_text
+
+
+@pytest.fixture
+def object_server(free_addresses, tmp_path, monkeypatch):
+    server = ObjectServer(tmp_path / "minio", free_addresses[0])
+    for name, value in server.get_client_environment().items():
+        monkeypatch.setenv(name, value)
+    try:
+        server.start_server()
+        yield server
+    finally:
+        server.kill_server()

@@ -374,7 +374,7 @@ def test_damaged_backup_or_existing_table_changes_nothing(cluster, connection, t
     expected_rows = read_rows(connection, tables[0])
     backup, copy = tmp_path / "backup", tmp_path / "copy"
     cluster.run_command("backup", backup, *tables)
-    assert_rejected(cluster, ["backup", backup], "not empty")
+    assert_rejected(cluster, ["backup", backup], "not empty", "of the tables")
     assert_rejected(cluster, ["backup", copy, "absent"], '"absent" does not exist')
     connection.execute(f"DROP TABLE {tables[0]}")
     assert_rejected(cluster, ["restore", backup], f'"{tables[1]}" already exists')

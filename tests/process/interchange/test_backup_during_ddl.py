@@ -71,13 +71,14 @@ def pause_backup_in_first_table(cluster, parent_directory):
     for attempt in itertools.count():
         directory = parent_directory / str(attempt)
         command = [BUILD_DIRECTORY / "bin/nyala", "backup", "--dir", cluster.directory, directory]
+        command += ["--jobs", "1"]
         process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
         while process.poll() is None and not any(directory.glob("table-*")):
             pass
         process.send_signal(signal.SIGSTOP)
         if process.returncode is None:
             os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        if [path.name[:7] for path in directory.iterdir()] == ["table-1"]:
+        if [path.name[:7] for path in directory.glob("table-*")] == ["table-1"]:
             return process, directory
         process.kill()
         process.communicate()

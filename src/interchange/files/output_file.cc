@@ -1,7 +1,8 @@
-#include "interchange/export/output_file.h"
+#include "interchange/files/output_file.h"
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/strip.h>
+#include <arrow/filesystem/filesystem.h>
 #include <arrow/io/file.h>
 #include <fcntl.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include <random>
 
 #include "interchange/arrow/arrow_conversion.h"
+#include "interchange/files/file_access.h"
 
 namespace nyala {
 namespace {
@@ -35,14 +37,26 @@ bool is_temporary_name(std::string_view name, const std::string& final_name) {
 
 Result<std::unique_ptr<OutputFile>> OutputFile::create_file(const std::string& path,
                                                             OutputMode mode) {
+  auto file = std::make_unique<OutputFile>();
+  file->path_ = path;
+  file->mode_ = mode;
+  if (is_object_uri(path)) {
+    if (mode == OutputMode::kExclusive) {
+      return make_error(ErrorCode::kUnsupported,
+                        "{}: a consumer's changes need a local file, because a concurrent export "
+                        "could replace an object",
+                        path);
+    }
+    ASSIGN_OR_RETURN(const ResolvedPath object, resolve_object_uri(path));
+    ASSIGN_OR_RETURN(file->stream_,
+                     convert_result(object.file_system->OpenOutputStream(object.path)));
+    return file;
+  }
   std::error_code error;
   const fs::file_status status = fs::symlink_status(path, error);
   if (exists(status) && mode == OutputMode::kExclusive) return reject_existing_file(path);
   if (exists(status) && !is_regular_file(status))
     return make_error(ErrorCode::kInvalidArgument, "{} exists and is not a regular file", path);
-  auto file = std::make_unique<OutputFile>();
-  file->path_ = path;
-  file->mode_ = mode;
   // Processes in different containers can have the same ID.
   file->temporary_path_ = fmt::format("{}.{}{}", path, std::random_device()(), kTemporarySuffix);
   ASSIGN_OR_RETURN(file->stream_,
@@ -52,12 +66,15 @@ Result<std::unique_ptr<OutputFile>> OutputFile::create_file(const std::string& p
 }
 
 OutputFile::~OutputFile() {
+  // The destructor of an upload would complete it.
+  if (stream_ != nullptr && !stream_->closed()) std::ignore = stream_->Abort();
   std::error_code ignored_error;
   fs::remove(temporary_path_, ignored_error);
 }
 
 Result<void> OutputFile::publish_file(FileSystem& file_system) {
   RETURN_IF_ERROR(convert_result(stream_->Close()));
+  if (temporary_path_.empty()) return {};
   const Result<void> renamed = [&] -> Result<void> {
     ASSIGN_OR_RETURN(const auto file, file_system.open_file(temporary_path_, OpenMode::kRead));
     RETURN_IF_ERROR(file->sync_data());

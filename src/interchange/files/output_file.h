@@ -15,11 +15,11 @@ namespace nyala {
 enum class OutputMode : uint8_t {
   kReplace,
   /// The name must be unused. Publishing the file also makes every unfinished output of that name
-  /// fail, even in another process, so that none that began earlier appears later.
+  /// fail, even in another process, so that none that began earlier appears later. Local only.
   kExclusive,
 };
 
-/// Writes PATH.NUMBER.tmp, and removes that on destruction.
+/// Writes PATH.NUMBER.tmp, or an upload of the object PATH, and removes that on destruction.
 class OutputFile {
  public:
   static Result<std::unique_ptr<OutputFile>> create_file(const std::string& path, OutputMode mode);
@@ -33,6 +33,7 @@ class OutputFile {
   Result<void> rename_exclusively() const;
 
   std::string path_;
+  /// Empty for an object.
   std::string temporary_path_;
   OutputMode mode_ = OutputMode::kReplace;
   std::shared_ptr<arrow::io::OutputStream> stream_;

@@ -1,0 +1,37 @@
+# Incremental backups
+
+**Problem.** A backup was one full copy, through one scan per table, to a local directory. Two minutes after a bad `DELETE`, only that copy could undo it, and a restore could not stand beside the live table.
+
+## Decisions
+
+| Decision | Rejected | Reason |
+|---|---|---|
+| A point has the [net changes](change-scans.md) since the previous one | Shipping the Raft logs | They hold operations, not results, and are trimmed within minutes. The price is that only points can be restored, not the instants between them |
+| Parquet rows | Copies of the replicas' files | Compactions rewrite unchanged rows, and such a backup would tie a restore to the storage format and the tablets' bounds |
+| One [consumer](change-consumers.md) per table, whose batches end at a chosen snapshot | Bare leases | A recovery invalidates a consumer. With a lease, a base could keep rows that the cluster has lost. An open batch also holds the snapshot of an interrupted point |
+| A restore reads the newest object first, and writes each key once | Applying the objects in order | A version column skips a row whose version fell after its tombstone had expired, because the replayed deletion leaves a new tombstone. Each row is also written only once |
+| Parquet field IDs | A new base after each change of columns | Adding a column to 20 TB would cost a base |
+| Storage generations show the removed ranges, and the change scan ignores them | A new base after each range drop | Daily retention would have made every daily backup full |
+| A manifest lists a table's recent objects, and refers to an object with the older ones | A link to the previous manifest | An expiry would have to keep manifests that cannot be restored. A restore would make one request per point |
+| One `PROGRESS` object, replaced at most each second | A receipt per part | A continuous backup would double its requests |
+| Random names below `point-SNAPSHOT/` | A lock or a conditional write | Arrow has neither for S3. Two writers now waste work, and damage nothing |
+| The first local point keeps the names of 0.6.0 | One layout | The manual promised `MANIFEST` and `table-N.parquet`, and 0.6.0 must restore a backup from before the finalization |
+| A new base once the changes exceed the old one | A fixed schedule | A static table never needs one |
+
+Each incremental point also stores the table's `count(*)`, which the restore compares. It would reveal most lost changes, although not a lost update.
+
+## What went wrong
+
+- A test expected an upload with a wrong secret key to fail. MinIO 2025.01.20 stored such objects of less than 10 MB, also from pyarrow. The test now uses an unknown access key.
+- The destructor of Arrow's upload completes it, so a failed export would have replaced an object by a part of the rows. `OutputFile` aborts it.
+- `SET NOT NULL` rewrites a table, so it gives a new base.
+
+## What remains
+
+| Missing | A way |
+|---|---|
+| Restores between two points | A scan of every version with its commit timestamp. The undo log has them for `history_window`, which exceeds the interval of a continuous backup. The objects would gain one column |
+| Servers that write their own objects | A `BackupProgress.Part` is self-contained, and yields only descriptions of objects. The servers do not link Arrow, whose 130 libraries cost 50 ms at each start and allocate outside the memory limit. So a worker process beside each server could run `save_part` |
+| Points while a new base is written | Write the base at its own leased snapshot in the background, and keep the changes after that snapshot. The format already allows it |
+| A point that survives the drop of an unsaved range | [Tablets would have to outlive their drop](../bugs/open/removed-rows-end-backups-and-change-scans.md) |
+| A filter and parallel files in `nyala export` | `divide_table` and `run_parallel_tasks` |
