@@ -14,6 +14,13 @@
 
 namespace nyala {
 
+struct ScanLoad {
+  /// The forwarded scans that have no response yet.
+  size_t scan_count = 0;
+  /// Those of them, and the loads of views, that wait for a permit.
+  size_t waiting_read_count = 0;
+};
+
 class SharedClient {
  public:
   /// Gets true once a client's read waits here, for a permit or for the servers, and false once it
@@ -29,8 +36,9 @@ class SharedClient {
   /// Whoever can connect to `address` acts with the environment's credentials.
   Result<void> start_listening(const Address& address);
   size_t get_client_count() const;
-  /// Of the Client that runs the forwarded scans.
+  /// These two are of the Client that runs the forwarded scans.
   ClientStatistics get_scan_statistics() const;
+  ScanLoad get_scan_load() const;
 
  private:
   class Impl;

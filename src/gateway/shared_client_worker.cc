@@ -9,6 +9,7 @@
 #include <list>
 #include <thread>
 
+#include "common/process/blocked_signals.h"
 #include "common/process/machine_resources.h"
 #include "gateway/backend_client.h"
 #include "gateway/context/backend_context.h"
@@ -57,10 +58,13 @@ Address get_thread_address(size_t index) {
 
 class SharedClientThread {
  public:
-  SharedClientThread(const ConnectOptions& options, const Address& address)
-      : environment_(get_or_throw(
+  SharedClientThread(const ConnectOptions& options, const Address& address, const char* name,
+                     size_t socket_thread_count)
+      : name_(name),
+        environment_(get_or_throw(
             create_real_environment({.executor_thread_count = get_available_cpu_count(),
-                                     .credentials_directory = options.credentials_directory}))),
+                                     .credentials_directory = options.credentials_directory,
+                                     .socket_thread_count = socket_thread_count}))),
         client_(*environment_, options.client, set_slot_lent) {
     get_or_throw(client_.start_listening(address));
   }
@@ -69,14 +73,15 @@ class SharedClientThread {
     environment_->stop_tasks();
   }
 
+  void start_sampler(size_t scan_thread_index) {
+    start_scan_thread_sampler(*environment_, client_, get_shared_state().scan_thread_metrics,
+                              scan_thread_index);
+  }
+
   /// PostgreSQL requires its signals on its own thread.
   void start_thread() {
-    sigset_t all_signals;
-    sigset_t previous_mask;
-    sigfillset(&all_signals);
-    pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
+    const BlockedSignals blocked_signals;
     thread_ = std::thread([this] { run_loop(); });
-    pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr);
   }
 
   void request_stop(Duration drain_timeout) {
@@ -85,11 +90,13 @@ class SharedClientThread {
 
  private:
   void run_loop() {
+    pthread_setname_np(pthread_self(), name_);
     EventLoop& loop = environment_->get_loop();
     while (!drain_timeout_) loop.run_until([this] { return drain_timeout_.has_value(); }, 1h);
     loop.run_until([this] { return client_.get_client_count() == 0; }, *drain_timeout_);
   }
 
+  const char* const name_;
   const std::unique_ptr<Environment> environment_;
   SharedClient client_;
   std::optional<Duration> drain_timeout_;
@@ -130,11 +137,14 @@ void run_shared_client() {
   // It is not destroyed after an error, when the threads still run.
   auto& threads = *new std::list<SharedClientThread>();
   const SharedClientLayout& layout = get_layout();
-  for (size_t index = 0;
-       index < layout.call_thread_count + layout.bulk_thread_count + layout.scan_thread_count;
-       ++index) {
-    threads.emplace_back(options, get_thread_address(index));
-  }
+  const auto add_thread = [&](const char* name, size_t socket_thread_count = 0) -> auto& {
+    return threads.emplace_back(options, get_thread_address(threads.size()), name,
+                                socket_thread_count);
+  };
+  for (size_t index = 0; index < layout.call_thread_count; ++index) add_thread("call-loop");
+  for (size_t index = 0; index < layout.bulk_thread_count; ++index) add_thread("bulk-loop");
+  for (size_t index = 0; index < layout.scan_thread_count; ++index)
+    add_thread("scan-loop", get_settings().socket_thread_count).start_sampler(index);
   for (SharedClientThread& thread : threads) thread.start_thread();
   const bool is_orderly = pg_call(wait_for_shutdown);
   for (SharedClientThread& thread : threads) thread.request_stop(is_orderly ? kDrainTimeout : 0s);

@@ -10,6 +10,7 @@
 #include "client/view/view_metrics.h"
 #include "common/ids.h"
 #include "gateway/catalog/applied_commits.h"
+#include "gateway/monitoring/scan_thread_metrics.h"
 #include "gateway/monitoring/statement_counters.h"
 #include "gateway/postgres.h"
 #include "gateway/statement_admission.h"
@@ -113,6 +114,7 @@ struct SharedState {
   StatementCounters statement_counters;
   /// GatewayMetrics resets the counts that it has taken over.
   ViewMetrics view_metrics;
+  ScanThreadMetrics scan_thread_metrics;
   /// See drain.h. 0 before that.
   std::atomic<TimestampTz> drain_start_time;
   std::array<TableSlot, 16384> table_slots;

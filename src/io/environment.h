@@ -56,6 +56,8 @@ struct RealEnvironmentOptions {
   bool is_insecure = false;
   /// Starts one thread of each pool at once, so that a later limit on threads stops no task.
   bool starts_threads_early = false;
+  /// If not 0, the loop leaves its sockets to other threads. See network/threaded_network.h.
+  size_t socket_thread_count = 0;
 };
 
 /// By default, starts no thread until the executor or File::write_durably is used. Create it after

@@ -39,6 +39,7 @@ class ReadAdmission {
                                              Callback<void> on_done);
   /// True if a congested class has recently made a read wait.
   bool is_limiting() const;
+  size_t get_waiting_count() const { return waiting_count_; }
   uint64_t get_delayed_count() const { return delayed_count_; }
 
  private:

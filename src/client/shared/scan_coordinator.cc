@@ -60,6 +60,10 @@ void ScanCoordinator::handle_call(const CallHandle& call) {
   if (const Result<void> started = start_scan(call); !started) call->send_error(started.error());
 }
 
+ScanLoad ScanCoordinator::get_load() const {
+  return {scans_.size(), client_.context_->admission.get_waiting_count()};
+}
+
 Result<TableHandle> ScanCoordinator::find_newest_table(const ForwardedScanRequest& request) {
   const MonotonicTime now = get_context().scheduler.get_time();
   if (request.table) {

@@ -12,6 +12,7 @@
 
 #include "client/client.h"
 #include "client/shared/scan_protocol.h"
+#include "client/shared_client.h"
 #include "io/multiplexer.h"
 
 namespace nyala::client_internal {
@@ -26,6 +27,7 @@ class ScanCoordinator {
   /// Requires kForwardedScanMethod.
   void handle_call(const CallHandle& call);
   ClientStatistics get_statistics() const { return client_.get_statistics(); }
+  ScanLoad get_load() const;
   /// A Client keeps the routes of every table that it has read, also of a dropped one. So once most
   /// are unused, the owner should pass new calls to a new coordinator, and destroy this one.
   bool has_many_unused_tables() const { return has_many_unused_tables_; }

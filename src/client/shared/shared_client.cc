@@ -263,6 +263,8 @@ ClientStatistics SharedClient::get_scan_statistics() const {
   return impl_->get_coordinator().get_statistics();
 }
 
+ScanLoad SharedClient::get_scan_load() const { return impl_->get_coordinator().get_load(); }
+
 size_t SharedClient::get_client_count() const {
   return impl_->get_multiplexer().get_caller_count();
 }

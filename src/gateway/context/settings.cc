@@ -62,11 +62,21 @@ int get_default_statement_limit() {
   return static_cast<int>(std::max(kMinLimit, kStatementsPerCpu * get_available_cpu_count()));
 }
 
+int get_default_socket_thread_count() {
+  constexpr size_t kCpusPerThread = 4;
+  constexpr size_t kMaxThreadCount = 4;
+  return static_cast<int>(std::min(get_available_cpu_count() / kCpusPerThread, kMaxThreadCount));
+}
+
 void define_cluster_settings() {
   DefineCustomIntVariable("nyala.max_active_statements",
                           "The number of running statements from which new ones wait.", nullptr,
                           &settings.max_active_statements, get_default_statement_limit(), 1,
                           INT_MAX, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
+  DefineCustomIntVariable("nyala.socket_threads",
+                          "The threads for each scan thread's connections to tablet servers.",
+                          nullptr, &settings.socket_thread_count, get_default_socket_thread_count(),
+                          0, 64, PGC_POSTMASTER, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable(
       "nyala.view_cache_size", "The memory for the maintained results of repeated queries.",
       nullptr, &settings.view_cache_kibibytes,

@@ -16,6 +16,7 @@ struct GatewaySettings {
   /// Only a request. The masters decide whether the gateway is the primary.
   bool is_primary_gateway = false;
   int max_active_statements = 0;
+  int socket_thread_count = 0;
   int view_cache_kibibytes = 0;
   int view_min_row_count = 0;
   /// Skipped statements up to this position of the DDL log cause no warning.

@@ -40,6 +40,31 @@ void take_view_metrics(ViewMetrics& source, MetricRegistry& registry) {
       .Set(static_cast<double>(source.size_bytes));
 }
 
+void take_scan_thread_metrics(ScanThreadMetrics& source, MetricRegistry& registry) {
+  take_latencies(source.loop_delays, registry, "nyala_gateway_scan_thread_delay_seconds",
+                 "Lateness of the scan threads' timers");
+  get_counter(registry, "nyala_gateway_scan_thread_calls_total", "Their calls to tablet servers")
+      .Increment(take_count(source.call_count));
+  get_counter(registry, "nyala_gateway_scan_thread_hedged_tablets_total",
+              "Tablets that they reissued because of a slow or silent server")
+      .Increment(take_count(source.hedged_tablet_count));
+  double cpu_ratio = 0;
+  uint64_t scan_count = 0;
+  uint64_t waiting_read_count = 0;
+  for (const ScanThreadMetrics::Gauges& thread : source.threads) {
+    cpu_ratio = std::max<double>(cpu_ratio, thread.cpu_ratio);
+    scan_count += thread.scan_count;
+    waiting_read_count += thread.waiting_read_count;
+  }
+  get_gauge(registry, "nyala_gateway_scan_thread_cpu_ratio", "The busiest one's share of a CPU")
+      .Set(cpu_ratio);
+  get_gauge(registry, "nyala_gateway_scan_thread_scans", "Their unfinished scans")
+      .Set(static_cast<double>(scan_count));
+  get_gauge(registry, "nyala_gateway_scan_thread_waiting_reads",
+            "Their reads that wait for a permit")
+      .Set(static_cast<double>(waiting_read_count));
+}
+
 }  // namespace
 
 uint64_t get_unreviewed_ddl_position() {
@@ -104,6 +129,7 @@ std::vector<pb::Metric> GatewayMetrics::update_metrics(size_t session_count,
   take_latencies(counters.latencies, registry_, "nyala_gateway_statement_seconds",
                  "Time from the start of a statement or pipeline to its end");
   take_view_metrics(get_shared_state().view_metrics, registry_);
+  take_scan_thread_metrics(get_shared_state().scan_thread_metrics, registry_);
   get_counter(registry_, "nyala_gateway_errors_total", "Errors that statements have returned")
       .Increment(take_count(counters.error_count));
   const auto set_gauge = [&](const char* name, const char* help, size_t value) {

@@ -12,6 +12,7 @@
 #include "io/file/posix_file_system.h"
 #include "io/heavy_work_governor.h"
 #include "io/network/socket_network.h"
+#include "io/network/threaded_network.h"
 #include "io/runtime/asio_event_loop.h"
 #include "io/runtime/cpu_clock.h"
 
@@ -73,7 +74,9 @@ class RealEnvironment final : public Environment {
   }
 
   Result<void> start_network(const RealEnvironmentOptions& options) {
-    ASSIGN_OR_RETURN(network_, create_socket_network(loop_, options));
+    ASSIGN_OR_RETURN(network_, options.socket_thread_count == 0
+                                   ? create_socket_network(loop_, options)
+                                   : create_threaded_network(loop_, options));
     return {};
   }
 

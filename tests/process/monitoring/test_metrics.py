@@ -66,6 +66,10 @@ def test_a_gateway_counts_the_hits_and_the_memory_of_its_views(gateway):
     for name in names:
         wait_until(lambda name=name: fetch_metrics_after_query().get(f"nyala_gateway_view_{name}"))
     assert fetch_metrics_after_query()["nyala_gateway_views"] == 1
+    for name in ("calls_total", "cpu_ratio", "delay_seconds_count"):
+        wait_until(
+            lambda name=name: fetch_metrics_after_query().get(f"nyala_gateway_scan_thread_{name}")
+        )
 
 
 def test_written_rows_omit_marks_and_skipped_rows(small_cluster):
