@@ -7,6 +7,12 @@ namespace {
 /// journal/design/portal-loads.md.
 constexpr Duration kIntervalPerServer = std::chrono::microseconds(160);
 constexpr Duration kMaxInterval = std::chrono::milliseconds(10);
+/// With more running rounds, the interval grows in proportion to them, up to the factor. It is then
+/// the geometric mean of the least interval and a quarter of the rounds' latency.
+constexpr size_t kRoundsPerInterval = 4;
+constexpr size_t kMaxIntervalFactor = 8;
+/// A smaller change of the next start is not worth a new timer.
+constexpr Duration kMinAdvance = std::chrono::microseconds(100);
 
 }  // namespace
 
@@ -21,12 +27,16 @@ void RoundPacer::schedule_round() {
   if (waiters_.empty() || is_start_deferred_) return;
   const Duration interval = std::min(
       kIntervalPerServer * static_cast<int64_t>(servers_.get_server_count()), kMaxInterval);
-  const Duration delay = last_start_time_ + interval - scheduler_.get_time();
+  const auto round_count = static_cast<int64_t>(
+      std::clamp(running_count_, kRoundsPerInterval, kRoundsPerInterval * kMaxIntervalFactor));
+  const MonotonicTime start_time =
+      last_start_time_ + interval * round_count / int64_t{kRoundsPerInterval};
+  const Duration delay = start_time - scheduler_.get_time();
   if (last_round_.expired() || delay <= Duration()) {
     is_start_deferred_ = true;
     timer_.cancel_timer();
     scheduler_.get_loop().defer_task(lifetime_.guard_callback([this] { start_round(); }));
-  } else if (!timer_.is_pending()) {
+  } else if (!timer_.is_pending() || start_time + kMinAdvance < timer_.get_deadline()) {
     timer_.start_timer(delay, [this] { start_round(); });
   }
 }
@@ -34,7 +44,11 @@ void RoundPacer::schedule_round() {
 void RoundPacer::start_round() {
   is_start_deferred_ = false;
   last_start_time_ = scheduler_.get_time();
-  const RoundHandle round(this, lifetime_.guard_callback([this](void*) { schedule_round(); }));
+  ++running_count_;
+  const RoundHandle round(this, lifetime_.guard_callback([this](void*) {
+    --running_count_;
+    schedule_round();
+  }));
   last_round_ = round;
   for (const std::weak_ptr<StartCallback>& waiter : std::exchange(waiters_, {})) {
     if (const std::shared_ptr<StartCallback> on_start = waiter.lock()) (*on_start)(round);

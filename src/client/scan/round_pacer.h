@@ -11,9 +11,10 @@
 namespace nyala::client_internal {
 
 /// The next round starts once the last one has ended, or else after an interval that grows with
-/// the number of servers. So a lone scan does not wait, and a slow round delays no later one for
-/// longer than that. The scans of a round begin in one iteration of the loop, in which they share a
-/// fetch, and thus a snapshot and a ScanBatch.
+/// the number of servers and of running rounds. So a lone scan does not wait, a slow round delays
+/// no later one for longer than that, and a slow client or cluster gets fewer and larger rounds.
+/// The scans of a round begin in one iteration of the loop, in which they share a fetch, and thus a
+/// snapshot and a ScanBatch.
 class RoundPacer {
  public:
   /// A round ends with the last copy of its handle.
@@ -34,6 +35,7 @@ class RoundPacer {
   const ServerPool& servers_;
   std::vector<std::weak_ptr<StartCallback>> waiters_;
   std::weak_ptr<void> last_round_;
+  size_t running_count_ = 0;
   MonotonicTime last_start_time_;
   bool is_start_deferred_ = false;
   Timer timer_;

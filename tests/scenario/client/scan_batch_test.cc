@@ -71,6 +71,26 @@ TEST_F(ScanBatchTest, concurrent_lookups_take_the_calls_of_one) {
             cluster_options_.tserver_count);
 }
 
+TEST_F(ScanBatchTest, slow_servers_get_fewer_rounds) {
+  load_table();
+  const auto count_calls_of_lookups = [&](Duration task_delay) {
+    for (SimulatedNode& node : cluster_->get_tservers())
+      node.get_machine().set_executor_delay(task_delay);
+    results_.clear();
+    return count_calls([&] {
+      constexpr int64_t kLookupCount = 400;
+      for (int64_t index = 0; index < kLookupCount; ++index) {
+        start_scan(index, make_lookup(2));
+        get_simulation().run_for(500us);
+      }
+      for (int64_t index = 0; index < kLookupCount; ++index)
+        EXPECT_EQ(wait_for_rows(index), make_counts(0, 1, 2));
+    });
+  };
+  const uint64_t normal_call_count = count_calls_of_lookups(0ms);
+  EXPECT_LT(count_calls_of_lookups(10ms), normal_call_count * 2 / 3);
+}
+
 TEST_F(ScanBatchTest, aggregations_of_several_values_share_requests) {
   load_table();
   const Snapshot snapshot = get_latest_snapshot();
