@@ -48,9 +48,10 @@ std::vector<TableHandle> ReplicaChooser::start_attempt() {
 Result<TablePlacement> ReplicaChooser::place_table(const TableNode& node) {
   const TableRoutes& routes = *routes_[node.table_index];
   const Table& table = *routes.table;
-  ASSIGN_OR_RETURN(std::vector<RemoteTablet*> tablets, select_tablets(routes, &node.plan));
+  ASSIGN_OR_RETURN(TabletList tablets, select_tablets(routes, &node.plan));
   // A tablet's schema version reveals stale routes, so even a plan that matches no key reads one.
-  if (tablets.empty() && !routes.tablets.empty()) tablets.push_back(routes.tablets.back().get());
+  if (tablets.empty() && !routes.tablets.empty())
+    tablets = TabletList({routes.tablets.back().get()});
   skip_later_tablets(routes, snapshot_, tablets);
   RETURN_IF_ERROR(
       check_snapshot_coverage(context_, *tables_[node.table_index], routes, snapshot_, tablets));

@@ -217,6 +217,9 @@ void Router::install_routes(RemoteTable& remote_table, TableHandle table) {
     routes->bucket_offsets[bucket] += routes->bucket_offsets[bucket - 1];
   }
   index_intervals(*routes);
+  routes->tablet_list =
+      TabletList({std::from_range,
+                  routes->tablets | std::views::transform(&std::shared_ptr<RemoteTablet>::get)});
   if (old_routes) {
     for (const auto& [route, tablet] :
          std::views::zip(old_routes->table->tablets, old_routes->tablets)) {

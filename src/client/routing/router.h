@@ -15,6 +15,7 @@
 
 #include "client/operation.h"
 #include "client/routing/server_pool.h"
+#include "client/routing/tablet_list.h"
 #include "client/table.h"
 #include "protocol/master_client.h"
 
@@ -88,6 +89,8 @@ struct TableRoutes {
     uint32_t first_offset = 0;
   };
   std::vector<HashInterval> intervals;
+  /// The same as `tablets`.
+  TabletList tablet_list;
 };
 
 using RoutesHandle = std::shared_ptr<const TableRoutes>;

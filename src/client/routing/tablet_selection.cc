@@ -16,7 +16,7 @@ constexpr size_t kMaxBroadcastKeyCount = 16;
 
 }  // namespace
 
-Result<std::vector<RemoteTablet*>> select_tablets(const TableRoutes& routes, const ScanPlan* plan) {
+Result<TabletList> select_tablets(const TableRoutes& routes, const ScanPlan* plan) {
   const Table& table = *routes.table;
   std::optional<PartitionPruner> pruner;
   if (plan != nullptr) {
@@ -42,8 +42,9 @@ Result<std::vector<RemoteTablet*>> select_tablets(const TableRoutes& routes, con
     for (const uint32_t index : indexes) {
       if (can_match(index)) tablets.push_back(routes.tablets[index].get());
     }
+  } else if (!pruner || !has_ranges) {
+    return routes.tablet_list;
   } else {
-    tablets.reserve(routes.tablets.size());
     for (size_t index = 0; index < routes.tablets.size(); ++index) {
       if (can_match(index)) tablets.push_back(routes.tablets[index].get());
     }
@@ -51,7 +52,8 @@ Result<std::vector<RemoteTablet*>> select_tablets(const TableRoutes& routes, con
   if (tablets.empty() && has_ranges && !routes.tablets.empty()) {
     tablets.push_back(routes.tablets.back().get());
   }
-  return tablets;
+  return tablets.size() == routes.tablets.size() ? routes.tablet_list
+                                                 : TabletList(std::move(tablets));
 }
 
 BoundPlan::BoundPlan(RoutesHandle routes, const ScanPlan& plan)

@@ -15,7 +15,7 @@ namespace nyala::client_internal {
 ///
 /// If no range can match, the result is still one tablet, provided that the table has any: its
 /// schema version reveals a range that was added after `routes` were loaded.
-Result<std::vector<RemoteTablet*>> select_tablets(const TableRoutes& routes, const ScanPlan* plan);
+Result<TabletList> select_tablets(const TableRoutes& routes, const ScanPlan* plan);
 
 /// A valid plan bound to one version of its table. Immutable.
 class BoundPlan {

@@ -81,8 +81,7 @@ std::optional<std::string> CombinedLookup::make_key(const ScanPlan& plan, const 
 }
 
 CombinedLookup::CombinedLookup(Context& context, std::vector<BatchedScan*> members,
-                               const ReadSettings& settings,
-                               const std::vector<RemoteTablet*>& tablets)
+                               const ReadSettings& settings, const TabletList& tablets)
     : context_(context),
       members_(std::move(members)),
       values_(list_values(members_, get_schema(settings))),
@@ -103,13 +102,12 @@ void CombinedLookup::add_batched_result(const SharedBytes& partial_result) {
   has_failed_ = has_failed_ || !merger_.add_partial_result(partial_result.get_view());
 }
 
-void CombinedLookup::finish_batch(const Result<void>& result,
-                                  std::vector<RemoteTablet*> omitted_tablets,
+void CombinedLookup::finish_batch(const Result<void>& result, const TabletList& omitted_tablets,
                                   const ScanTiming& timing, const ScanMetadata& metadata) {
   metadata_ = metadata;
   if (!result || has_failed_ || omitted_tablets.empty()) return finish_members(result, timing);
   // Otherwise one slow server would turn each member into a request to every server.
-  calls_.emplace(context_, std::move(omitted_tablets), settings_,
+  calls_.emplace(context_, omitted_tablets.copy_tablets(), settings_,
                  [this](const SharedBytes& partial_result) {
                    return merger_.add_partial_result(partial_result.get_view());
                  });

@@ -23,7 +23,7 @@ class CombinedLookup final : public BatchMember,
   /// `members` have equal keys, and read `tablets`, which must outlive the object, with `settings`
   /// but for its plan.
   CombinedLookup(Context& context, std::vector<BatchedScan*> members, const ReadSettings& settings,
-                 const std::vector<RemoteTablet*>& tablets);
+                 const TabletList& tablets);
 
   void remove_member(const BatchMember& member);
 
@@ -31,7 +31,7 @@ class CombinedLookup final : public BatchMember,
   void add_batched_result(const SharedBytes& partial_result) override;
   /// It reads the omitted tablets itself. A member whose rows may be incomplete even then must read
   /// all tablets again.
-  void finish_batch(const Result<void>& result, std::vector<RemoteTablet*> omitted_tablets,
+  void finish_batch(const Result<void>& result, const TabletList& omitted_tablets,
                     const ScanTiming& timing, const ScanMetadata& metadata) override;
 
  private:
@@ -42,7 +42,7 @@ class CombinedLookup final : public BatchMember,
   std::vector<BatchedScan*> members_;
   /// Parallel to members_.
   std::vector<Value> values_;
-  const std::vector<RemoteTablet*>& tablets_;
+  const TabletList& tablets_;
   /// Has an IN list instead of the equality, and its column as a further projection.
   const ScanPlan plan_;
   ReadSettings settings_;

@@ -16,9 +16,8 @@ bool is_batchable_plan(const Context& context, const BoundPlan& plan) {
          context.environment.get_version_gate().is_feature_enabled(kScanBatchFeature);
 }
 
-MergedRead::MergedRead(Context& context, std::vector<RemoteTablet*> tablets,
-                       const ReadSettings& settings, const ScanPlan& plan,
-                       std::optional<uint64_t> partial_limit)
+MergedRead::MergedRead(Context& context, TabletList tablets, const ReadSettings& settings,
+                       const ScanPlan& plan, std::optional<uint64_t> partial_limit)
     : context_(context),
       tablets_(std::move(tablets)),
       settings_(settings),
@@ -33,7 +32,7 @@ void MergedRead::start_calls(Callback<void> on_done) {
   on_done_ = std::move(on_done);
   if (settings_.snapshot_mode != SnapshotMode::kAtTimestamp ||
       !is_batchable_plan(context_, *settings_.plan)) {
-    return read_alone(std::move(tablets_));
+    return read_alone(tablets_);
   }
   batch_ = ScanBatch::join_batch(context_, *this, settings_, tablets_);
 }
@@ -51,19 +50,17 @@ void MergedRead::add_batched_result(const SharedBytes& partial_result) {
   if (batch_merge_) batch_merge_ = merger_.add_partial_result(partial_result);
 }
 
-void MergedRead::finish_batch(const Result<void>& result,
-                              std::vector<RemoteTablet*> omitted_tablets, const ScanTiming& timing,
-                              const ScanMetadata& metadata) {
+void MergedRead::finish_batch(const Result<void>& result, const TabletList& omitted_tablets,
+                              const ScanTiming& timing, const ScanMetadata& metadata) {
   batch_.reset();
   timing_ = timing;
   if (settings_.metadata != nullptr) settings_.metadata->add_metadata(metadata);
-  if (result && batch_merge_ && !omitted_tablets.empty())
-    return read_alone(std::move(omitted_tablets));
+  if (result && batch_merge_ && !omitted_tablets.empty()) return read_alone(omitted_tablets);
   std::exchange(on_done_, nullptr)(result ? batch_merge_ : result);
 }
 
-void MergedRead::read_alone(std::vector<RemoteTablet*> tablets) {
-  calls_.emplace(context_, std::move(tablets), settings_,
+void MergedRead::read_alone(const TabletList& tablets) {
+  calls_.emplace(context_, tablets.copy_tablets(), settings_,
                  [this](const SharedBytes& partial_result) {
                    return merger_.add_partial_result(partial_result);
                  });

@@ -17,7 +17,7 @@ class MergedRead final : private BatchedScan {
  public:
   /// `plan` must outlive the read. That of `settings` has `partial_limit` as its limit, if it is
   /// set.
-  MergedRead(Context& context, std::vector<RemoteTablet*> tablets, const ReadSettings& settings,
+  MergedRead(Context& context, TabletList tablets, const ReadSettings& settings,
              const ScanPlan& plan, std::optional<uint64_t> partial_limit);
   MergedRead(const MergedRead&) = delete;
   ~MergedRead();
@@ -33,12 +33,12 @@ class MergedRead final : private BatchedScan {
   const ScanPlan& get_plan() const override { return plan_; }
   void set_final_rows(ColumnBatch rows) override { final_rows_ = std::move(rows); }
   void add_batched_result(const SharedBytes& partial_result) override;
-  void finish_batch(const Result<void>& result, std::vector<RemoteTablet*> omitted_tablets,
+  void finish_batch(const Result<void>& result, const TabletList& omitted_tablets,
                     const ScanTiming& timing, const ScanMetadata& metadata) override;
-  void read_alone(std::vector<RemoteTablet*> tablets);
+  void read_alone(const TabletList& tablets);
 
   Context& context_;
-  std::vector<RemoteTablet*> tablets_;
+  const TabletList tablets_;
   const ReadSettings settings_;
   const ScanPlan& plan_;
   PartialResultMerger merger_;

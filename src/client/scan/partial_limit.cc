@@ -1,7 +1,5 @@
 #include "client/scan/partial_limit.h"
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
 #include <cmath>
 
@@ -15,24 +13,10 @@ namespace {
 constexpr double kDeviationCount = 4.5;
 constexpr uint64_t kSpareRowCount = 4;
 
-/// Returns an upper bound of the part of any range's keys that one server leads.
-double measure_greatest_share(const Table& table, std::span<RemoteTablet* const> tablets) {
-  absl::flat_hash_map<const RemoteServer*, double> bucket_counts;
-  double total_count = 0;
-  double greatest_count = 0;
-  for (const RemoteTablet* tablet : tablets) {
-    const double count = 1.0 / (1U << tablet->subbucket.get_depth());
-    total_count += count;
-    greatest_count = std::max(greatest_count, bucket_counts[tablet->leader] += count);
-  }
-  return greatest_count / std::min<double>(total_count, table.partition_schema.bucket_count);
-}
-
 }  // namespace
 
 std::optional<uint64_t> choose_partial_limit(Context& context, const ScanPlan& plan,
-                                             const Table& table,
-                                             std::span<RemoteTablet* const> tablets) {
+                                             const Table& table, const TabletList& tablets) {
   if (plan.is_aggregation || plan.sort_keys.empty() || plan.keys || plan.limit <= 1U)
     return std::nullopt;
   if (context.environment.should_inject_fault("client.low_partial_limit")) return *plan.limit / 2;
@@ -42,7 +26,10 @@ std::optional<uint64_t> choose_partial_limit(Context& context, const ScanPlan& p
     return std::nullopt;
   }
   const auto limit = static_cast<double>(*plan.limit);
-  const double mean = limit * measure_greatest_share(table, tablets);
+  // That is an upper bound of the part of any range's keys that one server leads.
+  const auto [bucket_count, greatest_count] = tablets.count_buckets(context.scheduler.get_time());
+  const double mean =
+      limit * greatest_count / std::min<double>(bucket_count, table.partition_schema.bucket_count);
   const double partial_limit = mean + kDeviationCount * std::sqrt(mean) + kSpareRowCount;
   if (partial_limit > limit * 3 / 4) return std::nullopt;
   return static_cast<uint64_t>(partial_limit);

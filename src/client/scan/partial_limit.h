@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "client/routing/router.h"
 #include "exec/scan_plan.h"
@@ -15,7 +14,6 @@ struct Context;
 /// merged rows as its own, or nothing if that saves little. ScanMerger detects the other cases.
 /// Requires a tablet.
 std::optional<uint64_t> choose_partial_limit(Context& context, const ScanPlan& plan,
-                                             const Table& table,
-                                             std::span<RemoteTablet* const> tablets);
+                                             const Table& table, const TabletList& tablets);
 
 }  // namespace nyala::client_internal

@@ -14,15 +14,13 @@ namespace nyala::client_internal {
 
 struct Context;
 
-/// With Context::offloads_large_results, a larger result is processed on the executor.
-inline constexpr size_t kMaxInlineResultBytes = 256 << 10;
-
 struct MergedRows {
   /// See ScanMerger::plan_next_round. If it is set, `rows` is empty.
   std::optional<ScanPlan> next_plan;
   ColumnBatch rows;
 };
 
+/// With Context::offloads_large_results, the executor merges all but the smallest results.
 /// Thread ownership: the context's event loop. At most one executor task uses its ScanMerger.
 class PartialResultMerger {
  public:
@@ -38,14 +36,18 @@ class PartialResultMerger {
   void finish_merge(Callback<MergedRows> on_result);
 
  private:
+  Result<void> merge_queued_results();
   void start_task();
 
   Context& context_;
   const ScanPlan& plan_;
-  /// Null while a task has it.
+  const std::optional<uint64_t> partial_limit_;
+  /// Null before the first merge, and while a task has it.
   std::unique_ptr<ScanMerger> merger_;
-  size_t total_bytes_ = 0;
+  bool is_task_running_ = false;
   bool is_offloaded_ = false;
+  /// Of queued_results_, in bytes.
+  size_t queued_cost_ = 0;
   std::vector<SharedBytes> queued_results_;
   std::optional<Error> error_;
   Callback<MergedRows> on_result_;

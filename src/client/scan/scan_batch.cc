@@ -11,7 +11,7 @@ namespace nyala::client_internal {
 
 std::shared_ptr<ScanBatch> ScanBatch::join_batch(Context& context, BatchedScan& member,
                                                  const ReadSettings& settings,
-                                                 const std::vector<RemoteTablet*>& tablets) {
+                                                 const TabletList& tablets) {
   std::vector<std::shared_ptr<ScanBatch>>& open_batches = context.open_scan_batches;
   if (open_batches.empty()) {
     context.scheduler.get_loop().defer_task(context.lifetime.guard_callback([&open_batches] {
@@ -28,16 +28,14 @@ std::shared_ptr<ScanBatch> ScanBatch::join_batch(Context& context, BatchedScan& 
   return batch;
 }
 
-ScanBatch::ScanBatch(Context& context, const ReadSettings& settings,
-                     std::vector<RemoteTablet*> tablets)
+ScanBatch::ScanBatch(Context& context, const ReadSettings& settings, TabletList tablets)
     : context_(context), settings_(settings), tablets_(std::move(tablets)) {
   settings_.metadata = &metadata_;
 }
 
 ScanBatch::~ScanBatch() = default;
 
-bool ScanBatch::can_join(const ReadSettings& settings,
-                         const std::vector<RemoteTablet*>& tablets) const {
+bool ScanBatch::can_join(const ReadSettings& settings, const TabletList& tablets) const {
   const auto get_key = [](const ReadSettings& read) {
     return std::tie(read.plan->get_routes(), read.timestamp, read.replica_preference,
                     read.retry_timeout, read.issued.timestamp, read.issued.tablet_id,
@@ -82,14 +80,12 @@ void ScanBatch::send_requests() {
   std::erase_if(entries_, [](const Entry& entry) { return entry.member == nullptr; });
   if (entries_.size() > 1) combine_lookups();
   // A lone plan needs no limits on the servers, and takes one task there instead of three.
-  if (entries_.size() <= 1) {
-    for (Entry& entry : entries_) entry.omitted_tablets = tablets_;
-    return finish_members({});
-  }
+  if (entries_.size() <= 1) return finish_members({});
   const SharedBytes plans(encode_message(
       BatchedPlans{{std::from_range, entries_ | std::views::transform(&Entry::plan)}}));
-  calls_.emplace(context_, tablets_, settings_, std::bind_front(&ScanBatch::add_results, this),
-                 kScanBatchMethod, [plans](ScanRequest request) {
+  calls_.emplace(context_, tablets_.copy_tablets(), settings_,
+                 std::bind_front(&ScanBatch::add_results, this), kScanBatchMethod,
+                 [plans](ScanRequest request) {
                    request.plan = plans;
                    return encode_message(request);
                  });
@@ -119,7 +115,8 @@ void ScanBatch::finish_members(const Result<void>& result) {
   metadata_.share_cpu_time(entries_.size());
   for (Entry& entry : entries_) {
     if (BatchMember* member = std::exchange(entry.member, nullptr))
-      member->finish_batch(result, std::move(entry.omitted_tablets), timing, metadata_);
+      member->finish_batch(result, calls_ ? TabletList(std::move(entry.omitted_tablets)) : tablets_,
+                           timing, metadata_);
   }
 }
 

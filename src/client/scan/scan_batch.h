@@ -16,7 +16,7 @@ class BatchMember {
   virtual void add_batched_result(const SharedBytes& partial_result) = 0;
   /// The last call. After success, the member must read `omitted_tablets` by itself. It may destroy
   /// any member.
-  virtual void finish_batch(const Result<void>& result, std::vector<RemoteTablet*> omitted_tablets,
+  virtual void finish_batch(const Result<void>& result, const TabletList& omitted_tablets,
                             const ScanTiming& timing, const ScanMetadata& metadata) = 0;
 
  protected:
@@ -44,9 +44,9 @@ class ScanBatch : public std::enable_shared_from_this<ScanBatch> {
   /// Returns the batch that `member` has joined. Requires SnapshotMode::kAtTimestamp.
   static std::shared_ptr<ScanBatch> join_batch(Context& context, BatchedScan& member,
                                                const ReadSettings& settings,
-                                               const std::vector<RemoteTablet*>& tablets);
+                                               const TabletList& tablets);
 
-  ScanBatch(Context& context, const ReadSettings& settings, std::vector<RemoteTablet*> tablets);
+  ScanBatch(Context& context, const ReadSettings& settings, TabletList tablets);
   ~ScanBatch();
 
   /// A member that is destroyed before finish_batch must call this.
@@ -60,7 +60,7 @@ class ScanBatch : public std::enable_shared_from_this<ScanBatch> {
     std::vector<RemoteTablet*> omitted_tablets;
   };
 
-  bool can_join(const ReadSettings& settings, const std::vector<RemoteTablet*>& tablets) const;
+  bool can_join(const ReadSettings& settings, const TabletList& tablets) const;
   /// Replaces the entries of lookups that differ only in a constant.
   void combine_lookups();
   void send_requests();
@@ -69,7 +69,7 @@ class ScanBatch : public std::enable_shared_from_this<ScanBatch> {
 
   Context& context_;
   ReadSettings settings_;
-  const std::vector<RemoteTablet*> tablets_;
+  const TabletList tablets_;
   std::vector<Entry> entries_;
   std::vector<std::shared_ptr<CombinedLookup>> combined_lookups_;
   ScanMetadata metadata_;

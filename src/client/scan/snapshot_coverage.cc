@@ -19,11 +19,13 @@ Result<void> check_name_reuse(const Table& table, Timestamp snapshot) {
 
 // A range that was added after the snapshot has neither confirmed nor leased it, and need not: the
 // confirmation of any older tablet, at a clock below the addition, shows that it did not exist yet.
-void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot,
-                        std::vector<RemoteTablet*>& tablets) {
-  std::erase_if(tablets, [&](const RemoteTablet* tablet) {
-    return snapshot.is_later_tablet(routes.table->id, tablet->origin_id);
-  });
+void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot, TabletList& tablets) {
+  if (snapshot.last_tablet_ids && snapshot.last_tablet_ids->contains(routes.table->id)) {
+    tablets = tablets.exclude_tablets([&](const RemoteTablet* tablet) {
+      return snapshot.is_later_tablet(routes.table->id, tablet->origin_id);
+    });
+  }
+  if (snapshot.timestamp > tablets.get_last_creation_timestamp()) return;
   const auto is_later = [&](const RemoteTablet* tablet) {
     return tablet->is_empty_at(snapshot.timestamp);
   };
@@ -32,7 +34,7 @@ void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot,
            std::ranges::binary_search(*snapshot.confirmed_tablets, tablet->origin_id);
   };
   if (std::ranges::any_of(tablets, is_later) && std::ranges::any_of(routes.tablets, is_confirmed)) {
-    std::erase_if(tablets, is_later);
+    tablets = tablets.exclude_tablets(is_later);
   }
 }
 

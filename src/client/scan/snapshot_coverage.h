@@ -12,8 +12,7 @@ namespace nyala::client_internal {
 struct Context;
 
 /// Removes the tablets of the ranges that were added after `snapshot`.
-void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot,
-                        std::vector<RemoteTablet*>& tablets);
+void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot, TabletList& tablets);
 
 /// `requested_table` is the caller's handle, and `routes` the newest of its table.
 /// Errors: kSnapshotTooOld and kSnapshotNotConfirmed.

@@ -174,7 +174,7 @@ Result<void> TableScanner::bind_plan() {
   ASSIGN_OR_RETURN(tablets_, select_tablets(*routes, &plan_));
   plan_.allows_group_pruning = is_prunable_plan(plan_);
   if (is_scan_part(options_)) {
-    std::erase_if(tablets_, [&](const RemoteTablet* tablet) {
+    tablets_ = tablets_.exclude_tablets([&](const RemoteTablet* tablet) {
       const TabletPosition position{tablet->origin_id, tablet->subbucket.get_first_offset()};
       return position < options_.first_tablet || position >= options_.end_tablet;
     });
@@ -301,7 +301,7 @@ void TableScanner::handle_view_result(std::optional<ViewResult> result, Monotoni
 
 void TableScanner::choose_snapshot() {
   if (tablets_.empty()) return start_choice();
-  const RemoteServer* leader = tablets_[0]->leader;
+  const RemoteServer* leader = tablets_.front()->leader;
   if (options_.changes || options_.replica_preference != ReplicaPreference::kLeader ||
       context_.servers.is_avoided(*leader) ||
       !std::ranges::all_of(tablets_,
@@ -325,9 +325,11 @@ void TableScanner::join_round() {
 void TableScanner::start_choice() {
   stop_reading();
   is_preparing_ = true;
+  // Without checks, the choice needs a tablet only to find the table.
+  TabletSet sample{{bound_plan_->get_routes()}};
+  if (!tablets_.empty()) sample.tablets.push_back(tablets_.front());
   choice_ = std::make_unique<SnapshotChoice>(
-      context_, TabletSet{{bound_plan_->get_routes()}, tablets_}, get_retry_timeout(),
-      SnapshotChecks::kNone,
+      context_, std::move(sample), get_retry_timeout(), SnapshotChecks::kNone,
       [this, start_time = context_.scheduler.get_time()](const Result<void>& result) {
         timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
         if (!result) return handle_read_failure(result.error());
@@ -370,7 +372,7 @@ void TableScanner::start_reading(SnapshotMode snapshot_mode, Timestamp timestamp
   }
   if (uses_stream_ && !tablets_.empty()) {
     stream_ = std::make_unique<RowStream>(
-        context_, settings, tablets_, options_.is_incremental,
+        context_, settings, tablets_.copy_tablets(), options_.is_incremental,
         [this](const Result<void>& result) { handle_stream_progress(result); });
     return;
   }

@@ -84,7 +84,7 @@ class TableScanner final : public PollableScanner {
   ScanPlan plan_;
   ScanOptions options_;
   std::shared_ptr<const BoundPlan> bound_plan_;
-  std::vector<RemoteTablet*> tablets_;
+  TabletList tablets_;
   bool uses_stream_ = false;
   /// The plan is an index lookup without a limit of its own. It streams if it reaches this one.
   bool has_tentative_limit_ = false;
