@@ -24,14 +24,12 @@ void Scheduler::resume_time() {
   suspension_time_.reset();
 }
 
-void Scheduler::pass_input(MonotonicTime start_time, int pass_count, Task task) {
-  if (pass_count == 0) {
-    input_time_ = std::max(input_time_, start_time);
-    return task();
-  }
-  loop_.post_task(lifetime_.guard_callback([=, this, task = std::move(task)] mutable {
-    pass_input(start_time, pass_count - 1, std::move(task));
-  }));
+void Scheduler::run_after_input(Task task) {
+  loop_.run_after_input(
+      lifetime_.guard_callback([this, start_time = get_time(), task = std::move(task)] mutable {
+        input_time_ = std::max(input_time_, start_time);
+        task();
+      }));
 }
 
 void Scheduler::schedule_tick() {

@@ -40,7 +40,7 @@ class Scheduler {
   void request_tick();
   /// Runs `task` once the loop has handled the input that has arrived by now. On a busy loop,
   /// timers overtake that input, and so cannot tell that a server has sent nothing.
-  void run_after_input(Task task) { pass_input(get_time(), kInputPassCount, std::move(task)); }
+  void run_after_input(Task task);
   /// The input that arrived before this time has been handled. Each tick advances it.
   MonotonicTime get_input_time() const { return input_time_; }
 
@@ -48,10 +48,7 @@ class Scheduler {
   friend class Ticker;
 
   static constexpr Duration kRequestedTickDelay = std::chrono::microseconds(250);
-  /// A posted task can precede the loop's poll of its sockets, and the next one their handlers.
-  static constexpr int kInputPassCount = 3;
 
-  void pass_input(MonotonicTime start_time, int pass_count, Task task);
   void schedule_tick();
   void run_tick();
   void record_latency(Duration latency);

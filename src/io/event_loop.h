@@ -27,6 +27,8 @@ class EventLoop {
   /// Runs `task` after the events that are ready now and before the loop sleeps or writes its
   /// sockets: the point at which to flush a batch.
   virtual void defer_task(Task task) = 0;
+  /// Runs `task` once the loop has handled the input that has reached the process by now.
+  virtual void run_after_input(Task task);
   /// Costs no system call unless the timer is the earliest.
   virtual TimerId start_timer(Duration delay, Task task) = 0;
   /// Does nothing if the timer has fired.

@@ -133,6 +133,14 @@ class SocketThread {
     completed.wait();
   }
 
+  /// The owner's. `event` follows those of the input that has arrived by now.
+  void add_input_barrier(Task event) {
+    add_command([this, event = std::move(event)] mutable {
+      loop_.run_after_input(
+          [this, event = std::move(event)] mutable { add_event(std::move(event)); });
+    });
+  }
+
   // The remaining methods are the socket thread's.
 
   Network& get_network() const { return *network_; }
@@ -280,7 +288,10 @@ class ThreadedListener final : public Listener {
 
 class ThreadedNetwork final : public Network {
  public:
-  explicit ThreadedNetwork(AsioEventLoop& loop) : loop_(loop), queue_(loop) {}
+  explicit ThreadedNetwork(AsioEventLoop& loop) : loop_(loop), queue_(loop) {
+    loop_.set_input_barrier(std::bind_front(&ThreadedNetwork::run_after_input, this));
+  }
+  ~ThreadedNetwork() override { loop_.set_input_barrier(nullptr); }
 
   Result<void> start_threads(const RealEnvironmentOptions& options) {
     for (size_t index = 0; index < options.socket_thread_count; ++index)
@@ -309,6 +320,17 @@ class ThreadedNetwork final : public Network {
   }
 
  private:
+  // A socket thread that gets no CPU must not make its peers look silent.
+  void run_after_input(Task task) {
+    const auto barrier =
+        std::make_shared<std::pair<size_t, Task>>(threads_.size(), std::move(task));
+    for (SocketThread& thread : threads_) {
+      thread.add_input_barrier([barrier] {
+        if (--barrier->first == 0) std::exchange(barrier->second, nullptr)();
+      });
+    }
+  }
+
   AsioEventLoop& loop_;
   EventQueue queue_;
   std::deque<SocketThread> threads_;

@@ -14,6 +14,7 @@ namespace nyala {
 ///
 /// An iteration of `loop` gets all input of the opened connections before a bounded part of that of
 /// the accepted ones. A saturated owner therefore finishes its work before it takes more.
+/// EventLoop::run_after_input covers only the opened connections.
 ///
 /// It is for trusted peers with bounded input: it has no NetworkMemoryLimits, and no
 /// Connection::couple_input. See journal/design/gateway-threads.md.

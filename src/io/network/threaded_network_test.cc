@@ -106,6 +106,31 @@ TEST_F(ThreadedNetworkTest, a_listener_holds_its_address_until_it_is_destroyed) 
   start_listening();
 }
 
+TEST_F(ThreadedNetworkTest, a_task_after_input_follows_the_frames_that_the_kernel_has) {
+  const auto server = check_ok(create_real_environment({}));
+  const Address address = find_free_address();
+  std::unique_ptr<Connection> accepted;
+  bool has_request = false;
+  const auto listener = check_ok(server->get_network().open_listener(address, [&](auto connection) {
+    accepted = std::move(connection);
+    return ConnectionCallbacks{.on_frame = [&](const SharedBytes&) { has_request = true; }};
+  }));
+  size_t frame_count = 0;
+  const auto connection = get_network().open_connection(
+      address, {.on_frame = [&](const SharedBytes&) { ++frame_count; }});
+  connection->send_frame("a", {});
+  wait_until([] { return true; });
+  ASSERT_TRUE(server->get_loop().run_until([&] { return has_request; }, 60s));
+  for (size_t sent_count = 1; sent_count <= 200; ++sent_count) {
+    accepted->send_frame("b", {});
+    server->get_loop().run_until([] { return true; }, 0s);
+    std::optional<size_t> observed_count;
+    environment_->get_loop().run_after_input([&] { observed_count = frame_count; });
+    ASSERT_TRUE(wait_until([&] { return observed_count.has_value(); }));
+    ASSERT_EQ(*observed_count, sent_count);
+  }
+}
+
 TEST_F(ThreadedNetworkTest, a_response_passes_the_backlog_of_accepted_connections) {
   std::vector<std::string> frames;
   const std::unique_ptr<Connection> connection = open_connection(frames);

@@ -24,6 +24,9 @@ class AsioEventLoop final : public EventLoop {
   std::chrono::microseconds get_wall_time() const override;
   void post_task(Task task) override;
   void defer_task(Task task) override { deferred_tasks_.push_back(std::move(task)); }
+  void run_after_input(Task task) override {
+    input_barrier_ ? input_barrier_(std::move(task)) : EventLoop::run_after_input(std::move(task));
+  }
   TimerId start_timer(Duration delay, Task task) override;
   void cancel_timer(TimerId timer) override;
   Duration take_longest_busy_period() override;
@@ -31,6 +34,8 @@ class AsioEventLoop final : public EventLoop {
 
   /// Runs `task` after the deferred tasks, which may still add frames to a socket.
   void defer_socket_write(Task task) { socket_writes_.push_back(std::move(task)); }
+  /// Replaces run_after_input, for a network whose sockets belong to other threads.
+  void set_input_barrier(std::function<void(Task)> barrier) { input_barrier_ = std::move(barrier); }
   /// Destroys the queued tasks and timers. The loop must not run again.
   void discard_tasks();
   asio::io_context& get_context() { return context_; }
@@ -54,6 +59,7 @@ class AsioEventLoop final : public EventLoop {
   TimerId last_timer_;
   std::vector<Task> deferred_tasks_;
   std::vector<Task> socket_writes_;
+  std::function<void(Task)> input_barrier_;
   std::optional<BusyPeriodMeter> busy_period_meter_;
 
   std::mutex posted_tasks_mutex_;
