@@ -55,7 +55,7 @@ class ChecksumRead : public FanOut {
 
  private:
   std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override {
-    return encode_message(ChecksumRequest{timeout, timestamp_, get_tablet_ids(positions)});
+    return encode_message(ChecksumRequest{timeout, timestamp_, get_tablet_ids()});
   }
 
   Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
+#include <ranges>
 
 #include "client/context.h"
 
@@ -76,29 +77,41 @@ RemoteServer& FanOut::choose_server(uint32_t position) {
 void FanOut::send_calls(std::span<const uint32_t> positions) {
   const MonotonicTime now = context_.scheduler.get_time();
   const uint32_t first_call_id = last_call_id_ + 1;
-  absl::InlinedVector<std::pair<uint32_t, Call*>, 64> calls_by_server(
-      context_.servers.get_server_count());
+  struct Target {
+    uint32_t call_id = 0;
+    Call* call = nullptr;
+    /// choose_server would return it for the first attempt of any tablet that it leads.
+    bool gets_first_attempts = false;
+  };
+  const size_t server_count = context_.servers.get_server_count();
+  absl::InlinedVector<Target, 64> targets(server_count);
+  const size_t expected_count =
+      std::min(positions.size(), positions.size() / server_count * 5 / 4 + 4);
   for (const uint32_t position : positions) {
     TabletProgress& progress = progress_[position];
     if (progress.is_served) continue;
     RemoteTablet& tablet = *tablets_.tablets[position];
-    // A slow server has probably lost the leadership, and would take long to say so.
-    if (options_.routing == Routing::kLeader && progress.attempt_count == 0 &&
-        context_.servers.get_condition(*tablet.leader) != ServerCondition::kNormal) {
-      context_.router.handle_failure(tablet, *tablet.leader, {.error = {ErrorCode::kNotLeader}},
-                                     0s);
+    RemoteServer* server = tablet.leader;
+    if (progress.attempt_count != 0 || !targets[server->index].gets_first_attempts) {
+      // A slow server has probably lost the leadership, and would take long to say so.
+      if (options_.routing == Routing::kLeader && progress.attempt_count == 0 &&
+          context_.servers.get_condition(*server) != ServerCondition::kNormal) {
+        context_.router.handle_failure(tablet, *server, {.error = {ErrorCode::kNotLeader}}, 0s);
+      }
+      server = &choose_server(position);
+      targets[server->index].gets_first_attempts =
+          options_.routing == Routing::kLeaderFirst && !context_.servers.is_avoided(*server);
     }
-    RemoteServer& server = choose_server(position);
-    auto& [call_id, call] = calls_by_server[server.index];
+    auto& [call_id, call, _] = targets[server->index];
     if (call == nullptr) {
       call_id = ++last_call_id_;
-      call =
-          &calls_.emplace_hint(calls_.end(), call_id, Call{.server = &server, .start_time = now})
-               ->second;
-      call->positions.reserve(std::min<size_t>(positions.size(), 64));
+      call = &calls_.emplace_hint(calls_.end(), call_id, Call{.server = server, .start_time = now})
+                  ->second;
+      call->positions.reserve(expected_count);
+      call->tablet_ids.reserve(expected_count);
     }
     call->positions.push_back(position);
-    progress.id = tablets_.tablets[position]->id;
+    call->tablet_ids.push_back(tablet.id);
     progress.call_id = call_id;
     ++progress.attempt_count;
   }
@@ -107,6 +120,7 @@ void FanOut::send_calls(std::span<const uint32_t> positions) {
                                : ServerPool::kMaxCallDuration;
   for (auto entry = calls_.lower_bound(first_call_id); entry != calls_.end(); ++entry) {
     Call& call = entry->second;
+    current_call_ = &call;
     call.call_number = context_.servers.get_call_count() + 1;
     call.rpc_id = context_.servers.send_call(
         *call.server, options_.method, encode_request(call.positions, timeout),
@@ -178,8 +192,9 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
   // A long call has worked, unless it has only waited for its snapshot.
   const bool has_progressed = now - call.start_time > 2 * options_.retry_timeout &&
                               code != ErrorCode::kTimedOut && code != ErrorCode::kReplicaLagging;
-  if (!progress.first_failure_time || has_progressed) progress.first_failure_time = now;
-  const Duration failure_duration = now - *progress.first_failure_time;
+  TabletFailures& failures = failures_.try_emplace(position, now).first->second;
+  if (has_progressed) failures.first_failure_time = now;
+  const Duration failure_duration = now - failures.first_failure_time;
   const bool needs_leader =
       options_.routing == Routing::kLeader || options_.routing == Routing::kLeaderOnce;
 
@@ -197,7 +212,7 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
   } else {
     // Replicas discard history independently, so another may still have it.
     const bool has_other_replica = code == ErrorCode::kSnapshotTooOld && !needs_leader &&
-                                   ++progress.too_old_count < tablet.replicas.size();
+                                   ++failures.too_old_count < tablet.replicas.size();
     if (!has_other_replica) return std::unexpected(failure.error);
   }
   if (options_.routing == Routing::kLeaderOnce) {
@@ -209,14 +224,15 @@ Result<void> FanOut::handle_failure(uint32_t position, const Call& call,
   }
   if (failure_duration >= options_.retry_timeout) {
     return make_error(ErrorCode::kTimedOut, "tablet {} is unavailable: attempts={} server={}: {}",
-                      tablet.id, progress.attempt_count, call.server->address, failure.error);
+                      tablet.id, uint32_t{progress.attempt_count}, call.server->address,
+                      failure.error);
   }
   const bool has_untried_replica = progress.attempt_count < tablet.replicas.size();
   Duration stall_duration = failure_duration;
   if (options_.waits_in_queue) {
-    if (failure.retry_delay < std::exchange(progress.last_retry_delay, failure.retry_delay))
-      progress.progress_time = now;
-    stall_duration = now - progress.progress_time;
+    if (failure.retry_delay < std::exchange(failures.last_retry_delay, failure.retry_delay))
+      failures.progress_time = now;
+    stall_duration = now - failures.progress_time;
   }
   Duration backoff = has_untried_replica ? 0s : get_retry_delay(stall_duration);
   if (options_.max_background_delay > 0s) {
@@ -330,7 +346,9 @@ bool FanOut::should_leave_server(const RemoteTablet& tablet, const Call& call,
 
 bool FanOut::has_timed_out(uint32_t position, const Call& call, MonotonicTime now) const {
   const Duration timeout = options_.retry_timeout;
-  if (now - progress_[position].first_failure_time.value_or(call.start_time) >= timeout &&
+  const auto failures = failures_.find(position);
+  if (now - (failures != failures_.end() ? failures->second.first_failure_time : call.start_time) >=
+          timeout &&
       context_.servers.get_idle_duration(*call.server) * 2 >= timeout) {
     return true;
   }
@@ -350,13 +368,12 @@ bool FanOut::has_pending_call(const RemoteServer& server, uint32_t position) con
 }
 
 std::optional<uint32_t> FanOut::find_position(TabletId id) {
-  const std::vector<uint32_t>& positions = current_call_->positions;
-  if (cursor_ == positions.size()) cursor_ = 0;
-  if (progress_[positions[cursor_]].id == id) return positions[cursor_++];
+  const Call& call = *current_call_;
+  if (cursor_ == call.positions.size()) cursor_ = 0;
+  if (call.tablet_ids[cursor_] == id) return call.positions[cursor_++];
   if (current_positions_.empty()) {
-    for (const uint32_t position : positions) {
-      current_positions_[progress_[position].id] = position;
-    }
+    for (const auto [tablet_id, position] : std::views::zip(call.tablet_ids, call.positions))
+      current_positions_[tablet_id] = position;
   }
   const auto found = current_positions_.find(id);
   if (found == current_positions_.end()) return std::nullopt;
@@ -364,9 +381,11 @@ std::optional<uint32_t> FanOut::find_position(TabletId id) {
 }
 
 Result<bool> FanOut::claim_tablets(std::span<const TabletId> ids) {
+  const bool is_whole_call = std::ranges::equal(ids, current_call_->tablet_ids);
   absl::InlinedVector<uint32_t, 64> claimed_positions;
-  for (const TabletId id : ids) {
-    const std::optional<uint32_t> position = find_position(id);
+  for (const auto [index, id] : std::views::enumerate(ids)) {
+    const std::optional<uint32_t> position =
+        is_whole_call ? current_call_->positions[index] : find_position(id);
     if (position && !progress_[*position].is_served) {
       progress_[*position].is_served = true;
       claimed_positions.push_back(*position);
@@ -382,18 +401,11 @@ Result<bool> FanOut::claim_tablets(std::span<const TabletId> ids) {
 
 Duration FanOut::get_elapsed_time() const { return context_.scheduler.get_time() - start_time_; }
 
-std::vector<TabletId> FanOut::get_tablet_ids(std::span<const uint32_t> positions) const {
-  std::vector<TabletId> ids;
-  ids.reserve(positions.size());
-  for (const uint32_t position : positions) ids.push_back(progress_[position].id);
-  return ids;
-}
-
 std::vector<TabletId> FanOut::get_initial_tablet_ids(std::span<const uint32_t> positions) const {
   std::vector<TabletId> ids;
   if (initial_positions_.empty()) return ids;
   for (const uint32_t position : positions)
-    ids.push_back(progress_[get_initial_position(position)].id);
+    ids.push_back(tablets_.tablets[get_initial_position(position)]->id);
   return ids;
 }
 

@@ -90,8 +90,9 @@ class FanOut {
   /// Both count from start_calls.
   Duration get_current_call_start() const { return current_call_->start_time - start_time_; }
   Duration get_elapsed_time() const;
-  std::vector<TabletId> get_tablet_ids(std::span<const uint32_t> positions) const;
-  /// The same with the tablets that the fan-out began with, or none if it has followed no split.
+  /// Of the current call, which is that of encode_request or handle_response.
+  const std::vector<TabletId>& get_tablet_ids() const { return current_call_->tablet_ids; }
+  /// For `positions`, the tablets that the fan-out began with, or none if it has followed no split.
   std::vector<TabletId> get_initial_tablet_ids(std::span<const uint32_t> positions) const;
   /// Returns the position of the initial tablet that had the keys of the one at `position`.
   uint32_t get_initial_position(uint32_t position) const;
@@ -100,16 +101,17 @@ class FanOut {
   Context& context_;
 
  private:
+  /// It is small, because each response visits tablets all over progress_.
   struct TabletProgress {
-    /// A copy, which spares a cache miss per tablet and response.
-    TabletId id;
     /// The latest attempt, or 0 between attempts. Only its failure causes a retry.
     uint32_t call_id = 0;
-    uint32_t attempt_count = 0;
+    uint32_t attempt_count : 30 = 0;
+    bool is_served : 1 = false;
+    bool is_reissued : 1 = false;
+  };
+  struct TabletFailures {
+    MonotonicTime first_failure_time;
     uint32_t too_old_count = 0;
-    bool is_served = false;
-    bool is_reissued = false;
-    std::optional<MonotonicTime> first_failure_time;
     /// These two are for FanOutOptions::waits_in_queue.
     Duration last_retry_delay = Duration::max();
     MonotonicTime progress_time;
@@ -119,6 +121,8 @@ class FanOut {
     RemoteServer* server = nullptr;
     MonotonicTime start_time;
     std::vector<uint32_t> positions;
+    /// Parallel to `positions`.
+    std::vector<TabletId> tablet_ids;
     RpcCallId rpc_id;
     /// See ServerPool::record_confirmed_call.
     uint64_t call_number = 0;
@@ -147,14 +151,17 @@ class FanOut {
   TabletSet tablets_;
   FanOutOptions options_;
   std::vector<TabletProgress> progress_;
+  /// By position, for the tablets that have failed.
+  absl::flat_hash_map<uint32_t, TabletFailures> failures_;
   size_t unserved_count_;
   /// Has each position that follow_split has added. See get_initial_position.
   std::map<uint32_t, uint32_t> initial_positions_;
   std::map<uint32_t, Call> calls_;
   uint32_t last_call_id_ = 0;
 
-  /// The call whose response is being handled. Responses usually keep the request's order, which
-  /// find_position follows with a cursor; otherwise it builds the index.
+  /// The call whose request is being encoded, or whose response is being handled. Responses usually
+  /// keep the request's order, which find_position follows with a cursor; otherwise it builds the
+  /// index.
   const Call* current_call_ = nullptr;
   size_t cursor_ = 0;
   absl::flat_hash_map<TabletId, uint32_t> current_positions_;

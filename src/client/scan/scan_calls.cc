@@ -45,7 +45,7 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
 
 ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Duration timeout) const {
   ScanRequest request =
-      settings_.plan->make_request(get_tablet_ids(positions), get_initial_tablet_ids(positions),
+      settings_.plan->make_request(get_tablet_ids(), get_initial_tablet_ids(positions),
                                    settings_.snapshot_mode, settings_.timestamp, timeout);
   request.issued = settings_.issued;
   request.origin = context_.servers.choose_origin(settings_.origin);

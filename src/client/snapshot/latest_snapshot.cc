@@ -26,7 +26,7 @@ LeaderConfirmation::LeaderConfirmation(Context& context, TabletSet tablets, Dura
 
 std::string LeaderConfirmation::encode_request(std::span<const uint32_t> positions,
                                                Duration timeout) {
-  return encode_message(LatestSnapshotRequest{timeout, get_tablet_ids(positions)});
+  return encode_message(LatestSnapshotRequest{timeout, get_tablet_ids()});
 }
 
 Result<std::vector<TabletError>> LeaderConfirmation::handle_response(

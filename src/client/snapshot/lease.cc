@@ -104,7 +104,7 @@ class LeaseRequest::Round : public FanOut {
   std::string encode_request(std::span<const uint32_t> positions, Duration timeout) override {
     return encode_message(SnapshotLeaseRequest{timeout, owner_.lease_.lease_id,
                                                owner_.lease_.timestamp, owner_.duration_,
-                                               get_tablet_ids(positions)});
+                                               get_tablet_ids()});
   }
 
   Result<std::vector<TabletError>> handle_response(const Result<SharedBytes>& bytes) override {
@@ -119,7 +119,7 @@ class LeaseRequest::Round : public FanOut {
         failed_ids.insert(failure.tablet_id);
       }
     }
-    const std::vector<TabletId> ids = get_tablet_ids(get_current_positions());
+    const std::vector<TabletId>& ids = get_tablet_ids();
     for (const auto& [id, version] : std::views::zip(ids, response.schema_versions)) {
       schema_versions_[id] = version;
       if (!failed_ids.contains(id)) RETURN_IF_ERROR(claim_tablets({&id, 1}));

@@ -16,8 +16,7 @@ VersionCheck::VersionCheck(Context& context, const RoutesHandle& routes, RemoteT
       schema_version_(routes->table->schema.version) {}
 
 std::string VersionCheck::encode_request(std::span<const uint32_t> positions, Duration timeout) {
-  return encode_message(
-      CheckVersionRequest{timeout, issued_, schema_version_, get_tablet_ids(positions)});
+  return encode_message(CheckVersionRequest{timeout, issued_, schema_version_, get_tablet_ids()});
 }
 
 Result<std::vector<TabletError>> VersionCheck::handle_response(const Result<SharedBytes>& bytes) {
