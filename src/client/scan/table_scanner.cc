@@ -316,7 +316,8 @@ void TableScanner::join_round() {
   is_preparing_ = true;
   round_waiter_ = context_.rounds.join_next_round(
       [this, start_time = context_.scheduler.get_time()](RoundPacer::RoundHandle round) {
-        timing_.snapshot_choice += context_.scheduler.get_time() - start_time;
+        round_wait_ = context_.scheduler.get_time() - start_time;
+        timing_.snapshot_choice += round_wait_;
         round_ = std::move(round);
         start_choice();
       });
@@ -395,7 +396,7 @@ void TableScanner::handle_merged_read(const Result<void>& result) {
   timestamp_ = merged_read_->get_timestamp();
   timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
   if (permit_)
-    permit_->record_success(timing_.queue_wait, timing_.snapshot_wait + timing_.retry_delay);
+    permit_->record_success(timing_.queue_wait + round_wait_, timing_.snapshot_wait + timing_.retry_delay);
   merged_read_->finish_merge([this](Result<MergedRows> merged) {
     if (!merged) return handle_read_failure(merged.error());
     merged->next_plan ? start_next_round(*merged->next_plan) : finish_scan(std::move(merged->rows));

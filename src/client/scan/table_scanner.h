@@ -110,6 +110,8 @@ class TableScanner final : public PollableScanner {
   /// For a view, or else for the tablets. A row stream needs it until its first chunk.
   std::unique_ptr<ReadPermit> permit_;
   std::shared_ptr<RoundPacer::StartCallback> round_waiter_;
+  /// It grows with the running rounds, and so is no part of the plan's cost.
+  Duration round_wait_{};
   /// Lasts until the servers have answered.
   RoundPacer::RoundHandle round_;
   std::unique_ptr<SnapshotChoice> choice_;
