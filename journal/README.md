@@ -73,6 +73,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Large partial results](design/large-partial-results.md)
 - [Updates overwrite pages, and history is undo](design/latest-value-pages.md)
 - [A query by key marks its rows before its snapshot](design/marks-before-snapshots.md)
+- [Bounded staleness](design/max-staleness.md)
 - [Enforcing the memory limit](design/memory-limit.md)
 - [MERGE, updates of a key and writes in WITH](design/merge-and-writes-in-with.md)
 - [A minimum commit time in each prepare](design/minimum-commit-time.md)

@@ -234,7 +234,8 @@ struct NativeTable {
 
   NativeScanner scan_rows(const Names& columns, const FilterArguments& filters,
                           std::optional<uint64_t> timestamp,
-                          std::optional<std::pair<uint64_t, bool>> changes) const {
+                          std::optional<std::pair<uint64_t, bool>> changes,
+                          uint32_t max_staleness_ms) const {
     // A consumer must not acknowledge a batch that lacks an added column.
     const TableHandle current = changes && timestamp && columns.empty()
                                     ? fetch_current_table({*timestamp})
@@ -242,6 +243,7 @@ struct NativeTable {
     ScanPart part = make_scan_part(current, columns, filters);
     if (changes) part.options.changes = ChangeSelection{{changes->first}, changes->second};
     if (timestamp) part.options.snapshot = Snapshot{{*timestamp}};
+    part.options.max_staleness = std::chrono::milliseconds(max_staleness_ms);
     return open_scanner(*client, std::move(part));
   }
 
@@ -266,7 +268,8 @@ struct NativeTable {
         });
   }
 
-  ExportedRows get_rows(const nb::object& key_table, const Names& column_names) const {
+  ExportedRows get_rows(const nb::object& key_table, const Names& column_names,
+                        uint32_t max_staleness_ms) const {
     const auto keys = import_table(key_table);
     const TableHandle current = refresh_column_types();
     return call_client(*client, [&](BlockingClient& blocking) -> Result<ExportedRows> {
@@ -281,7 +284,10 @@ struct NativeTable {
                                                              {OperationKind::kDelete}));
       ASSIGN_OR_RETURN(const WriteBatch key_batch,
                        converter.convert_batch(*key_rows, 0, current->sql_rules));
-      ASSIGN_OR_RETURN(ScanResult result, blocking.get_rows(table, key_batch.rows, columns));
+      ASSIGN_OR_RETURN(
+          ScanResult result,
+          blocking.get_rows(table, key_batch.rows, columns,
+                            {.max_staleness = std::chrono::milliseconds(max_staleness_ms)}));
       ExportedRows rows{make_arrow_schema(table->schema, columns)};
       const EnumLabelDecoder labels(current->sql_rules, table->schema, columns);
       for (ColumnBatch& batch : result.batches)
@@ -540,7 +546,7 @@ NB_MODULE(_native, module) {
              return names;
            })
       .def("scan_rows", &NativeTable::scan_rows, nb::arg(), nb::arg(), nb::arg().none(),
-           nb::arg().none())
+           nb::arg().none(), nb::arg())
       .def("split_rows", &NativeTable::split_rows)
       .def("lease_latest_snapshot", &NativeTable::lease_latest_snapshot)
       .def("get_rows", &NativeTable::get_rows)

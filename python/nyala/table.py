@@ -31,6 +31,12 @@ def _convert_filters(
     return converted
 
 
+def _convert_staleness(max_staleness: timedelta) -> int:
+    if max_staleness < timedelta():
+        raise ValueError(f"max_staleness must not be negative, but is {max_staleness}")
+    return min(max_staleness // timedelta(milliseconds=1), 2**32 - 1)
+
+
 class Snapshot:
     """A timestamp of one table that stays readable until the `with` block ends."""
 
@@ -75,21 +81,38 @@ class Table(Writer):
             raise ValueError(f"client_id must be between 1 and 2**64 - 1, not {client_id}")
         return Writer(self._client, self._table, client_id)
 
-    def get_rows(self, keys: RowData, columns: Names = ()) -> pa.Table:
+    def get_rows(
+        self, keys: RowData, columns: Names = (), *, max_staleness: timedelta = timedelta()
+    ) -> pa.Table:
         """Returns the latest rows with these keys, in any order and without the absent ones."""
         names = make_name_list(columns)
         key_table = make_arrow_table(keys, self._column_types)
         if key_table.num_rows == 0:
             key_table = self.schema.empty_table()
-        return pa.table(self._table.get_rows(key_table, names or self.schema.names))
+        return pa.table(
+            self._table.get_rows(
+                key_table, names or self.schema.names, _convert_staleness(max_staleness)
+            )
+        )
 
     def scan(
-        self, columns: Names = (), filters: Sequence[Filter] = (), *, timestamp: int | None = None
+        self,
+        columns: Names = (),
+        filters: Sequence[Filter] = (),
+        *,
+        timestamp: int | None = None,
+        max_staleness: timedelta = timedelta(),
     ) -> ScanReader:
         """Streams the rows that match every filter, in any order, at `timestamp` or the latest."""
         conditions = _convert_filters(filters, self._column_types)
         return ScanReader(
-            self._table.scan_rows(make_name_list(columns), conditions, timestamp, None)
+            self._table.scan_rows(
+                make_name_list(columns),
+                conditions,
+                timestamp,
+                None,
+                _convert_staleness(max_staleness),
+            )
         )
 
     def hold_snapshot(self) -> Snapshot:
@@ -112,7 +135,7 @@ class Table(Writer):
         conditions = _convert_filters(filters, self._column_types)
         changes = (since, include_replaced)
         return ScanReader(
-            self._table.scan_rows(make_name_list(columns), conditions, until, changes)
+            self._table.scan_rows(make_name_list(columns), conditions, until, changes, 0)
         )
 
     def create_consumer(self, name: str, retention: timedelta = timedelta(days=1)) -> None:

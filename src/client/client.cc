@@ -258,8 +258,12 @@ OperationId Client::get_latest_snapshot(std::span<const SnapshotTarget> targets,
   }
   return context_->operations.start_operation(
       std::move(on_result), [&](Callback<Snapshot> on_done) {
-        return std::make_shared<client_internal::LatestSnapshotOperation>(*context_, targets,
-                                                                          std::move(on_done));
+        return std::make_shared<client_internal::LatestSnapshotOperation>(
+            *context_, targets,
+            [&context = *context_, on_done = std::move(on_done)](Result<Snapshot> result) mutable {
+              if (result) context.timestamps.get_recent_snapshots().record_read(result->timestamp);
+              on_done(std::move(result));
+            });
       });
 }
 

@@ -94,6 +94,12 @@ struct ScanOptions {
   bool allows_views = true;
   /// For a client that runs the scans of several SQL sessions. See also WorkAccount.
   std::optional<RequestOrigin> origin;
+  /// Without `snapshot`, the scan may read one that lacks the writes of up to this long ago, if
+  /// that spares it a wait. It still covers whatever this client has written or read. It is off
+  /// because it gives up the order between clients. See journal/design/max-staleness.md.
+  Duration max_staleness{};
+  /// Such a snapshot is not below this, which can be a commit or a snapshot of another client.
+  Timestamp min_timestamp;
 };
 
 /// Where the time of a scan went. A row stream reports only snapshot_choice.

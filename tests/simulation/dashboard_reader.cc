@@ -81,7 +81,11 @@ void DashboardReader::schedule_step() {
 
 void DashboardReader::run_step() {
   if (workload_.is_stopped) return;
-  if (random_.draw_bool(0.8)) return run_scan(draw_plan(), {});
+  if (random_.draw_bool(0.25)) {
+    return run_scan(draw_plan(),
+                    {.max_staleness = std::chrono::milliseconds(1 << random_.draw_below(12))});
+  }
+  if (random_.draw_bool(0.75)) return run_scan(draw_plan(), {});
   take_snapshot(process_, [this](const Result<Snapshot>& snapshot) {
     if (!snapshot) {
       workload_.check_error("snapshot", snapshot.error());
@@ -98,9 +102,15 @@ void DashboardReader::run_scan(const ScanPlan& plan, ScanOptions options) {
   const bool is_latest = !options.snapshot;
   const Timestamp min_snapshot =
       is_latest ? workload_.max_read_timestamp : options.snapshot->timestamp;
+  const MonotonicTime local_time = process_.environment.get_loop().get_monotonic_time();
+  MonotonicTime start_time = start_times_[local_time] = workload_.simulation.get_time();
+  if (options.max_staleness != Duration()) {
+    const auto next = start_times_.lower_bound(local_time - options.max_staleness);
+    start_time = next == start_times_.begin() ? MonotonicTime() : std::prev(next)->second;
+  }
   process_.client.collect_rows(
       process_.table, plan, std::move(options),
-      [=, this, start_time = workload_.simulation.get_time()](const Result<ScanResult>& result) {
+      [=, this, previous_timestamp = last_timestamp_](const Result<ScanResult>& result) {
         const uint64_t hit_count = process_.client.get_statistics().view_hit_count;
         workload_.statistics["read.view_hit"] += hit_count - std::exchange(hit_count_, hit_count);
         if (!result) {
@@ -110,6 +120,9 @@ void DashboardReader::run_scan(const ScanPlan& plan, ScanOptions options) {
         if (!is_latest && result->timestamp != min_snapshot) {
           workload_.report_violation("P3: a repeated scan has read another snapshot");
         }
+        if (is_latest && result->timestamp < previous_timestamp)
+          workload_.report_violation("P2: a stale scan precedes an earlier one of its client");
+        last_timestamp_ = std::max(last_timestamp_, result->timestamp);
         if (is_latest) {
           workload_.history.snapshots.push_back(
               {result->timestamp, start_time, workload_.simulation.get_time()});

@@ -1,6 +1,7 @@
 // Repeats a few scans with varying constants, so that the client's views answer them.
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "simulation/workload.h"
@@ -8,7 +9,8 @@
 namespace nyala::simulation {
 
 /// Compares each answer with that of an uncached scan at the same snapshot, which the other readers
-/// check against the history. It records the snapshot, which must be the latest.
+/// check against the history. It records the snapshot, which must be the latest, or
+/// within the scan's max_staleness.
 class DashboardReader {
  public:
   explicit DashboardReader(ClientProcess& process);
@@ -27,7 +29,11 @@ class DashboardReader {
   RowKey position_ = 0;
   /// Changes rarely, so that the scans of one plan follow each other.
   uint64_t plan_index_ = 0;
+  /// The simulation's time at the start of each scan, by the client's clock, which drifts.
+  std::map<MonotonicTime, MonotonicTime> start_times_;
   uint64_t hit_count_ = 0;
+  /// The greatest snapshot that a scan has returned.
+  Timestamp last_timestamp_;
 };
 
 }  // namespace nyala::simulation

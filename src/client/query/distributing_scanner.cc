@@ -125,6 +125,7 @@ class DistributingScanner final : public PollableScanner {
 
   void start_query(const Snapshot& snapshot) {
     timestamp_ = snapshot.timestamp;
+    context_.timestamps.get_recent_snapshots().record_read(timestamp_);
     query_ = std::make_unique<QueryOperation>(
         context_, std::vector{table_}, make_query_plan(plan_),
         QueryOptions{.snapshot = snapshot,

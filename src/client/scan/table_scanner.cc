@@ -101,6 +101,10 @@ TableScanner::TableScanner(Context& context, TableHandle table, Result<ScanPlan>
     has_tentative_limit_ = true;
     uses_stream_ = false;
   }
+  if (!options_.snapshot && !options_.changes) {
+    staleness_ = context_.timestamps.get_recent_snapshots().make_bound(options_.max_staleness,
+                                                                       options_.min_timestamp);
+  }
   may_forward_ = context_.coordinators && !is_scan_part(options_) &&
                  !options_.expects_large_result && plan_.limit.value_or(0) <= kMaxMergedRowCount;
   start_scan();
@@ -203,6 +207,11 @@ void TableScanner::start_scan() {
     result = check_snapshot(*options_.snapshot);
   }
   if (!result) return fail_scan(std::move(result).error());
+  if (staleness_) {
+    const Table& table = *bound_plan_->get_routes()->table;
+    staleness_->min_timestamp =
+        std::max({staleness_->min_timestamp, table.earliest_snapshot, table.name_reuse_time});
+  }
   if (!forward_scan()) start_permitted_read();
 }
 
@@ -214,7 +223,17 @@ void TableScanner::start_permitted_read() {
   if (options_.snapshot) {
     return start_reading(SnapshotMode::kAtTimestamp, options_.snapshot->timestamp);
   }
-  choose_snapshot();
+  if (!read_stale_snapshot()) choose_snapshot();
+}
+
+bool TableScanner::read_stale_snapshot() {
+  const std::optional<StalenessBound> bound = std::exchange(staleness_, std::nullopt);
+  if (!bound || tablets_.empty()) return false;
+  const auto snapshot = context_.timestamps.get_recent_snapshots().choose_snapshot(*bound);
+  if (!snapshot) return false;
+  issued_ = *snapshot;
+  start_reading(SnapshotMode::kAtTimestamp, issued_.timestamp);
+  return true;
 }
 
 bool TableScanner::forward_scan() {
@@ -228,7 +247,7 @@ bool TableScanner::forward_scan() {
   }
   forwarded_read_ = std::make_unique<ForwardedRead>(
       context_, bound_plan_->get_routes()->table, plan_, std::move(encoded_plan), options_,
-      std::bind_front(&TableScanner::handle_forwarded_read, this));
+      staleness_, std::bind_front(&TableScanner::handle_forwarded_read, this));
   return true;
 }
 
@@ -272,7 +291,7 @@ bool TableScanner::acquire_permit(bool is_for_view) {
 bool TableScanner::read_view() {
   options_.allows_views = false;
   ViewCache::Lookup lookup = context_.views.find_view(
-      {bound_plan_->get_routes(), tablets_, plan_, options_.snapshot},
+      {bound_plan_->get_routes(), tablets_, plan_, options_.snapshot, staleness_},
       [this, start_time = context_.scheduler.get_time()](std::optional<ViewResult> result) {
         handle_view_result(std::move(result), start_time);
       });
@@ -284,7 +303,10 @@ bool TableScanner::read_view() {
 
 void TableScanner::handle_view_result(std::optional<ViewResult> result, MonotonicTime start_time) {
   const Duration wait = context_.scheduler.get_time() - start_time;
-  if (!result) {
+  // The tablets would not answer either, and reading the others would add to an overload.
+  if (result && result->timeout_error && !options_.timeout)
+    return fail_scan(*std::move(result->timeout_error));
+  if (!result || result->timeout_error) {
     initial_wait_ += wait;
     permit_.reset();
     return start_scan();
@@ -507,6 +529,7 @@ std::optional<TableScanner::BatchResult> TableScanner::poll_batch() {
   if (!stream_ && !has_finished_reading()) return std::nullopt;
   std::optional<BatchResult> batch =
       stream_ ? poll_stream() : BatchResult(std::exchange(merged_result_, std::nullopt));
+  if (batch && *batch) context_.timestamps.get_recent_snapshots().record_read(timestamp_);
   if (!batch || !*batch || tablets_.empty()) return batch;
   const Result<void> checked = check_populated_state(context_, *bound_plan_->get_routes());
   if (checked) return batch;

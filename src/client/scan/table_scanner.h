@@ -61,6 +61,8 @@ class TableScanner final : public PollableScanner {
   /// Returns true if the scan waits for a view.
   bool read_view();
   void handle_view_result(std::optional<ViewResult> result, MonotonicTime start_time);
+  /// Returns false unless the scan reads the tablets at a stale snapshot.
+  bool read_stale_snapshot();
   void choose_snapshot();
   /// Calls start_choice, for a plan that can share requests together with those of the next round.
   void join_round();
@@ -85,6 +87,8 @@ class TableScanner final : public PollableScanner {
   ScanOptions options_;
   std::shared_ptr<const BoundPlan> bound_plan_;
   TabletList tablets_;
+  /// Only the first read of the tablets may be stale.
+  std::optional<StalenessBound> staleness_;
   bool uses_stream_ = false;
   /// The plan is an index lookup without a limit of its own. It streams if it reaches this one.
   bool has_tentative_limit_ = false;

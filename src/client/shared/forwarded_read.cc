@@ -62,6 +62,7 @@ RpcClient& CoordinatorPool::choose_coordinator(const Table& table, const ScanPla
 
 ForwardedRead::ForwardedRead(Context& context, TableHandle table, const ScanPlan& plan,
                              SharedBytes encoded_plan, const ScanOptions& options,
+                             const std::optional<StalenessBound>& staleness,
                              std::move_only_function<void(ForwardedResult)> on_done)
     : context_(context),
       table_(std::move(table)),
@@ -77,6 +78,12 @@ ForwardedRead::ForwardedRead(Context& context, TableHandle table, const ScanPlan
   request_.origin = options.origin ? options.origin : context.servers.get_work_account().origin;
   if (options.snapshot) request_.snapshot = options.snapshot->timestamp;
   if (options.snapshot && options.snapshot->issued) request_.issued = *options.snapshot->issued;
+  if (staleness) {
+    // The coordinator counts it from a later time, which only makes the bound stricter.
+    request_.max_staleness = std::max(
+        context.scheduler.get_loop().get_monotonic_time() - staleness->min_fetch_time, Duration());
+    request_.min_timestamp = staleness->min_timestamp;
+  }
   send_request();
 }
 

@@ -7,6 +7,7 @@
 
 #include "client/routing/router.h"
 #include "client/shared/scan_protocol.h"
+#include "client/snapshot/recent_snapshots.h"
 #include "io/rpc.h"
 
 namespace nyala::client_internal {
@@ -54,7 +55,8 @@ class ForwardedRead {
   /// Requires Context::coordinators, and that `plan` and `options` are valid for `table`. `on_done`
   /// never runs inside this call, and may destroy the object.
   ForwardedRead(Context& context, TableHandle table, const ScanPlan& plan, SharedBytes encoded_plan,
-                const ScanOptions& options, std::move_only_function<void(ForwardedResult)> on_done);
+                const ScanOptions& options, const std::optional<StalenessBound>& staleness,
+                std::move_only_function<void(ForwardedResult)> on_done);
   ForwardedRead(const ForwardedRead&) = delete;
   ~ForwardedRead();
 

@@ -29,6 +29,8 @@ ClientOptions make_coordinator_options(ClientOptions options, const uint64_t& ge
 ScanOptions make_scan_options(const ForwardedScanRequest& request) {
   ScanOptions options{.timeout = request.timeout, .may_reject = request.may_reject};
   options.origin = request.origin;
+  options.max_staleness = request.max_staleness;
+  options.min_timestamp = request.min_timestamp;
   if (request.prefers_followers) options.replica_preference = ReplicaPreference::kFollower;
   if (!request.snapshot) return options;
   options.snapshot = Snapshot{*request.snapshot};
@@ -54,6 +56,7 @@ SharedBytes encode_response(ForwardedScanResponse response, const ColumnBatch& r
 ScanCoordinator::ScanCoordinator(Environment& environment, ClientOptions options)
     : client_(environment, make_coordinator_options(std::move(options), generation_)) {
   get_context().offloads_large_results = true;
+  get_context().timestamps.get_recent_snapshots().ignore_own_operations();
 }
 
 void ScanCoordinator::handle_call(const CallHandle& call) {

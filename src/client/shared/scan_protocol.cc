@@ -25,8 +25,8 @@ void visit_fields(auto& codec, MessageOf<EncodedTable> auto& value) {
 void visit_fields(auto& codec, MessageOf<ForwardedScanRequest> auto& value) {
   codec.code_fields(value.table_id, value.table_version.schema_version,
                     value.table_version.earliest_snapshot, value.table, value.plan, value.snapshot,
-                    value.issued, value.prefers_followers, value.timeout, value.may_reject,
-                    value.generation);
+                    value.issued, value.max_staleness, value.min_timestamp, value.prefers_followers,
+                    value.timeout, value.may_reject, value.generation);
 }
 void visit_fields(auto& codec, MessageOf<ForwardedScanResponse> auto& value) {
   codec.code_fields(value.status, value.table, value.error, value.rows, value.timestamp,

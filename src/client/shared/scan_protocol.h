@@ -49,7 +49,9 @@ struct ForwardedScanRequest {
   /// Absent for the latest snapshot. The client leases it.
   std::optional<Timestamp> snapshot;
   IssuedTimestamp issued;
-  /// See ScanOptions for these three.
+  /// See ScanOptions for these five.
+  Duration max_staleness{};
+  Timestamp min_timestamp;
   bool prefers_followers = false;
   std::optional<Duration> timeout;
   bool may_reject = false;

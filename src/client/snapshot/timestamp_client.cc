@@ -7,6 +7,7 @@ namespace nyala::client_internal {
 namespace {
 
 constexpr Duration kWriteFetchTimeout = std::chrono::milliseconds(200);
+constexpr Duration kRefreshTimeout = std::chrono::seconds(1);
 
 IssuedTimestamp convert_result(const pb::FetchedTimestamp& result) {
   return {{result.timestamp()}, {result.route().tablet_id()}, result.fence().epoch()};
@@ -19,6 +20,7 @@ class TimestampClient::Impl {
   Impl(Environment& environment, Scheduler& scheduler, ClusterClock& clock, ServerPool& servers,
        bool uses_shared_client)
       : scheduler(scheduler),
+        recent_snapshots(scheduler, std::bind_front(&Impl::refresh_snapshot, this)),
         clock_(clock),
         servers_(servers),
         fetcher_(environment, uses_shared_client ? make_shared_options() : make_fetcher_options()) {
@@ -44,6 +46,7 @@ class TimestampClient::Impl {
                       MonotonicTime deadline, Callback<IssuedTimestamp> on_result) {
     auto check_generation = [=, this, generation = servers_.get_gateway_generation(),
                              first_call_number = servers_.get_call_count() + 1,
+                             start_time = scheduler.get_loop().get_monotonic_time(),
                              on_result = std::move(on_result)](
                                 const Result<pb::FetchedTimestamp>& result) mutable {
       if (!result) {
@@ -54,6 +57,7 @@ class TimestampClient::Impl {
       const Result<void> current = check_gateway_generation(generation, result->gateway_fence());
       if (current) {
         servers_.record_confirmed_call(first_call_number);
+        recent_snapshots.add_snapshot(start_time, convert_result(*result));
       } else if (servers_.get_gateway_generation() != generation) {
         return fetch_snapshot(token, min_timestamp, deadline, std::move(on_result));
       }
@@ -63,12 +67,19 @@ class TimestampClient::Impl {
   }
 
   Scheduler& scheduler;
+  RecentSnapshots recent_snapshots;
   pb::TimestampRoute route;
   /// The shared client has yet to be told.
   bool has_stale_voters = false;
   bool holds_time = false;
 
  private:
+  PendingFetch refresh_snapshot() {
+    const PendingFetch token = std::make_shared<bool>();
+    fetch_snapshot(token, {}, scheduler.get_time() + kRefreshTimeout, [](const auto&) {});
+    return token;
+  }
+
   TimestampFetcherOptions make_fetcher_options() {
     return {
         .vote_method = kClientVoteMethod,
@@ -179,6 +190,9 @@ void TimestampClient::hold_time() { impl_->holds_time = true; }
 void TimestampClient::forget_voters() {
   impl_->route.clear_voter_addresses();
   impl_->has_stale_voters = true;
+  impl_->recent_snapshots.clear_snapshots();
 }
+
+RecentSnapshots& TimestampClient::get_recent_snapshots() { return impl_->recent_snapshots; }
 
 }  // namespace nyala::client_internal

@@ -5,6 +5,7 @@
 
 #include "client/operation.h"
 #include "client/routing/server_pool.h"
+#include "client/snapshot/recent_snapshots.h"
 
 namespace nyala::client_internal {
 
@@ -36,6 +37,8 @@ class TimestampClient {
   void hold_time();
   /// Makes the next fetch use a proxy, because the timestamp tablet has been replaced.
   void forget_voters();
+  /// Has the results of fetch_snapshot.
+  RecentSnapshots& get_recent_snapshots();
 
  private:
   /// Keeps protobuf out of this header.

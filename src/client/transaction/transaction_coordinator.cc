@@ -294,6 +294,7 @@ void TransactionCoordinator::finish_call(Result<CommitResult> result) {
       release_coordinator();
     }
   }
+  context_.timestamps.get_recent_snapshots().record_write();
   call->on_result(std::move(result));
 }
 

@@ -11,7 +11,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-/// The scans of a round that takes longer read the tablets. A feed ends after a longer outage.
+/// A round that takes longer is abandoned. A feed ends after a longer outage.
 constexpr Duration kRoundTimeout = 10s;
 constexpr Duration kMaxOutage = 5min;
 /// A step may have ViewCacheOptions::max_step_row_count, and as much again for each of these in its
@@ -137,14 +137,14 @@ void ChangeFeed::add_subscriber(std::weak_ptr<FeedSubscriber> subscriber) {
 
 void ChangeFeed::wait_for_latest(Waiter waiter) {
   if (has_failed_) return;
-  waiters_.push_back(std::move(waiter));
+  waiters_.emplace_back(std::move(waiter), context_.scheduler.get_time());
   if (waiters_.size() == 1) schedule_fetch();
 }
 
 void ChangeFeed::wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waiter) {
   if (has_failed_ || rounds_.size() >= kMaxRoundCount) return;
-  std::vector<Waiter> waiters;
-  waiters.push_back(std::move(waiter));
+  std::vector<TimedWaiter> waiters;
+  waiters.emplace_back(std::move(waiter));
   ++awaited_round_count_;
   start_round(snapshot, std::move(waiters), std::nullopt);
 }
@@ -152,6 +152,13 @@ void ChangeFeed::wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waite
 void ChangeFeed::run_with_next_round(Task task) {
   if (fetches_.empty() && waiters_.empty()) return task();
   round_tasks_.push_back(std::move(task));
+}
+
+void ChangeFeed::limit_idle_interval(Duration interval) {
+  interval = std::max(interval, kMinIdleInterval);
+  if (interval >= idle_interval_) return;
+  idle_interval_ = interval;
+  schedule_fetch();
 }
 
 size_t ChangeFeed::count_fetched_rounds() const {
@@ -196,7 +203,7 @@ void ChangeFeed::start_fetch(RoundPacer::RoundHandle shared_round) {
                         [this, fetch, start_time = last_fetch_time_](const Result<void>& result) {
                           if (!result) return handle_failure(Error(result.error()));
                           const IssuedTimestamp snapshot = fetch->choice->get_issued_timestamp();
-                          std::vector<Waiter> waiters = std::move(fetch->waiters);
+                          std::vector<TimedWaiter> waiters = std::move(fetch->waiters);
                           RoundPacer::RoundHandle handle = std::move(fetch->shared_round);
                           fetches_.erase(fetch);
                           start_round(snapshot, std::move(waiters),
@@ -206,7 +213,7 @@ void ChangeFeed::start_fetch(RoundPacer::RoundHandle shared_round) {
   schedule_fetch();
 }
 
-void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
+void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<TimedWaiter> waiters,
                              std::optional<Duration> fetch_time,
                              RoundPacer::RoundHandle shared_round) {
   const IssuedTimestamp origin = snapshot_.timestamp ? snapshot_ : snapshot;
@@ -292,7 +299,7 @@ void ChangeFeed::finish_rounds() {
       if (const auto subscriber = subscription.subscriber.lock()) subscriber->add_step(round.step);
     }
     awaited_round_count_ -= round.waiters.empty() ? 0 : 1;
-    for (Waiter& waiter : round.waiters) waiter(step);
+    for (TimedWaiter& waiter : round.waiters) waiter.callback(&step);
   }
   schedule_fetch();
 }
@@ -303,6 +310,10 @@ void ChangeFeed::handle_failure(const Error& cause) {
     return fail_feed(cause);
   }
   context_.views.get_metrics().add_count(ViewCounter::kFailedRounds);
+  for (Round& round : rounds_) {
+    if (round.is_fetched) retry_waiters(round.waiters, cause);
+  }
+  for (Fetch& fetch : fetches_) retry_waiters(fetch.waiters, cause);
   fetches_.clear();
   rounds_.clear();
   awaited_round_count_ = 0;
@@ -315,6 +326,19 @@ void ChangeFeed::handle_failure(const Error& cause) {
   });
   for (Task& task : std::exchange(round_tasks_, {})) task();
   schedule_fetch();
+}
+
+void ChangeFeed::retry_waiters(std::vector<TimedWaiter>& waiters, const Error& cause) {
+  // The next round could fail only after another of its timeouts.
+  const MonotonicTime min_start_time =
+      context_.scheduler.get_time() + get_retry_timeout() / 2 - context_.options.default_timeout;
+  for (TimedWaiter& waiter : waiters) {
+    if (waiter.start_time < min_start_time) {
+      waiter.callback(std::unexpected(cause));
+    } else {
+      waiters_.push_back(std::move(waiter));
+    }
+  }
 }
 
 void ChangeFeed::fail_feed(const Error& cause) {

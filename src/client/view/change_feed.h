@@ -56,9 +56,10 @@ class FeedSubscriber {
 /// one, they run often enough to keep each step small. Thread ownership: the event loop.
 class ChangeFeed {
  public:
-  /// Runs once the subscribers have the round's step. It is destroyed without a call if the round
-  /// fails or the feed is destroyed first.
-  using Waiter = std::move_only_function<void(const FeedStep&)>;
+  /// Runs once the subscribers have the round's step. After a timeout, one for the latest snapshot
+  /// waits for the next round, or gets the error if it has waited for the client's default timeout.
+  /// It is destroyed without a call after any other failure.
+  using Waiter = std::move_only_function<void(const Result<const FeedStep*>&)>;
 
   /// `tablets` has one owner.
   ChangeFeed(Context& context, TabletSet tablets);
@@ -85,6 +86,8 @@ class ChangeFeed {
   /// Runs `task` when the next round sends its requests, so that its own share their packets, or at
   /// once if no round is about to. The feed's end drops it. It must not call the feed.
   void run_with_next_round(Task task);
+  /// Makes the next rounds at least this frequent, even if no scan waits for them.
+  void limit_idle_interval(Duration interval);
 
  private:
   struct Subscription {
@@ -92,15 +95,19 @@ class ChangeFeed {
     /// The round that has started it, or 0.
     uint64_t round_number = 0;
   };
+  struct TimedWaiter {
+    Waiter callback;
+    MonotonicTime start_time;
+  };
   struct Fetch {
-    std::vector<Waiter> waiters;
+    std::vector<TimedWaiter> waiters;
     RoundPacer::RoundHandle shared_round;
     std::optional<SnapshotChoice> choice;
   };
   struct Round {
     uint64_t number = 0;
     std::shared_ptr<FeedStep> step;
-    std::vector<Waiter> waiters;
+    std::vector<TimedWaiter> waiters;
     /// Between its two snapshots.
     Duration interval{};
     /// False if a scan has given it its snapshot.
@@ -119,20 +126,21 @@ class ChangeFeed {
   void join_shared_round();
   void start_fetch(RoundPacer::RoundHandle shared_round);
   /// `fetch_time` is absent for a given snapshot.
-  void start_round(const IssuedTimestamp& snapshot, std::vector<Waiter> waiters,
+  void start_round(const IssuedTimestamp& snapshot, std::vector<TimedWaiter> waiters,
                    std::optional<Duration> fetch_time, RoundPacer::RoundHandle shared_round = {});
   /// Returns the columns of all subscribers, and starts the new ones.
   std::vector<Expression> prepare_subscribers(const IssuedTimestamp& snapshot);
   void finish_rounds();
   /// After a timeout, abandons the running rounds, and continues from the last step.
   void handle_failure(const Error& cause);
+  void retry_waiters(std::vector<TimedWaiter>& waiters, const Error& cause);
   void fail_feed(const Error& cause);
 
   Context& context_;
   TabletSet tablets_;
   std::vector<Subscription> subscriptions_;
   /// For the next fetch.
-  std::vector<Waiter> waiters_;
+  std::vector<TimedWaiter> waiters_;
   std::shared_ptr<RoundPacer::StartCallback> pacer_waiter_;
   /// See run_with_next_round.
   std::vector<Task> round_tasks_;

@@ -349,7 +349,11 @@ ViewCache::Lookup ViewCache::look_up_view(const Scan& scan, ViewCallback on_resu
   auto read = std::make_unique<ViewRead>(context_, callback);
   read->plan = std::move(plan);
   if (scan.snapshot) read->snapshot = *scan.snapshot->issued;
-  entry->driver->add_read(std::move(read));
+  if (scan.staleness) {
+    entry->driver->add_stale_read(std::move(read), *scan.staleness);
+  } else {
+    entry->driver->add_read(std::move(read));
+  }
   return {.is_waiting = true, .waits_for_build = entry->is_new, .token = callback};
 }
 

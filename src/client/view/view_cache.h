@@ -10,6 +10,7 @@
 
 #include "client/client.h"
 #include "client/routing/router.h"
+#include "client/snapshot/recent_snapshots.h"
 #include "client/view/view_metrics.h"
 #include "client/view/view_read.h"
 
@@ -28,6 +29,7 @@ class ViewCache {
     std::span<RemoteTablet* const> tablets;
     const ScanPlan& plan;
     const std::optional<Snapshot>& snapshot;
+    const std::optional<StalenessBound>& staleness;
   };
 
   struct Lookup {

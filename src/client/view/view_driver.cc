@@ -62,9 +62,12 @@ void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
   ++read->round_count;
   const std::optional<IssuedTimestamp> snapshot = read->snapshot;
   if (!snapshot && !plan_->get_scan_plan().is_aggregation) preload_slice(*read);
-  auto waiter = [driver = weak_from_this(), read = std::move(read)](const FeedStep& step) mutable {
+  auto waiter = [driver = weak_from_this(),
+                 read = std::move(read)](const Result<const FeedStep*>& result) mutable {
     const std::shared_ptr<ViewDriver> self = driver.lock();
     if (self == nullptr) return;
+    if (!result) return read->report_timeout(result.error());
+    const FeedStep& step = **result;
     self->metadata_.add_metadata(step.metadata);
     read->min_timestamp = step.snapshot.timestamp;
     read->timing = step.timing;
@@ -72,6 +75,18 @@ void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
   };
   snapshot ? feed_->wait_for_snapshot(*snapshot, std::move(waiter))
            : feed_->wait_for_latest(std::move(waiter));
+}
+
+void ViewDriver::add_stale_read(std::unique_ptr<ViewRead> read, const StalenessBound& bound) {
+  // The next step then ends in time for the next scan.
+  feed_->limit_idle_interval(
+      (context_.scheduler.get_loop().get_monotonic_time() - bound.min_fetch_time) / 3);
+  const std::optional<Timestamp> min_timestamp =
+      context_.timestamps.get_recent_snapshots().find_min_timestamp(bound);
+  if (!min_timestamp || last_snapshot_.timestamp < *min_timestamp) return add_read(std::move(read));
+  read->view_token = read_token_;
+  read->min_timestamp = *min_timestamp;
+  enqueue_read(std::move(read));
 }
 
 void ViewDriver::preload_slice(ViewRead& read) {

@@ -39,6 +39,8 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
              Observer& observer);
 
   void add_read(std::unique_ptr<ViewRead> read);
+  /// The same, but the scan waits for no round if the last step is within `bound`.
+  void add_stale_read(std::unique_ptr<ViewRead> read, const StalenessBound& bound);
   /// Makes its scans read the tablets, and calls the observer no more.
   virtual void stop_view();
 

@@ -28,6 +28,13 @@ void ViewRead::enter_stage(Stage stage) {
       now - std::exchange(stage_start_time_, now);
 }
 
+void ViewRead::report_timeout(Error cause) {
+  context_.scheduler.get_loop().post_task(
+      [callback = std::exchange(callback_, {}), cause = std::move(cause)] {
+        if (const auto function = callback.lock()) (*function)(ViewResult{.timeout_error = cause});
+      });
+}
+
 void ViewRead::send_result(ViewResult result) {
   enter_stage(stage_);
   const auto [round_wait, queue_wait, load_wait] = stage_times_;

@@ -26,6 +26,8 @@ struct ViewResult {
   ScanMetadata metadata;
   /// That of the scan's round.
   ScanTiming timing;
+  /// If set, its rounds have failed for ClientOptions::default_timeout, and it has no rows.
+  std::optional<Error> timeout_error;
 };
 
 /// Gets nothing if the scan must read the tablets itself.
@@ -48,6 +50,8 @@ class ViewRead {
   void enter_stage(Stage stage);
   /// Runs the callback.
   void send_result(ViewResult result);
+  /// Posts the callback.
+  void report_timeout(Error cause);
 
   std::shared_ptr<const exec::ViewPlan> plan;
   /// Absent for the latest snapshot.

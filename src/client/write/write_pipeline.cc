@@ -1139,6 +1139,7 @@ void WritePipeline::schedule_report(std::shared_ptr<Submission> submission) {
 }
 
 void WritePipeline::report_results() {
+  context_.timestamps.get_recent_snapshots().record_write();
   for (const auto& submission : std::exchange(finished_submissions_, {})) {
     --submission->session->unreported_count;
     std::exchange(submission->on_result, nullptr)(std::move(submission->result));

@@ -121,6 +121,12 @@ void define_read_settings() {
   DefineCustomBoolVariable(
       "nyala.prefer_followers", "Sends scans to follower replicas instead of leaders.", nullptr,
       &settings.prefers_followers, false, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+  // It spares a query the wait for the slowest server, and is off because the query can then miss
+  // another session's commit. See journal/design/max-staleness.md.
+  DefineCustomIntVariable("nyala.max_staleness",
+                          "A query may miss the commits of other sessions within this time.",
+                          nullptr, &settings.max_staleness_ms, 0, 0, INT_MAX, PGC_USERSET,
+                          GUC_UNIT_MS | GUC_EXPLAIN, nullptr, nullptr, nullptr);
   DefineCustomBoolVariable(
       "nyala.scan_cache", "Lets tablet servers reuse the aggregates of unchanged blocks.", nullptr,
       &settings.allows_scan_cache, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);

@@ -26,6 +26,7 @@ struct GatewaySettings {
   /// -1 disables distributed queries.
   int distributed_query_rows = -1;
   bool prefers_followers = false;
+  int max_staleness_ms = 0;
   bool allows_scan_cache = true;
   bool dumps_tombstones = true;
   /// Zero selects the latest snapshot.

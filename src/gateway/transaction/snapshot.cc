@@ -28,6 +28,7 @@ extern "C" {
 #include <catalog/pg_language.h>
 #include <catalog/pg_proc.h>
 #include <storage/lmgr.h>
+#include <storage/sinval.h>
 #include <tcop/pquery.h>
 #include <utils/plancache.h>
 #include <utils/snapmgr.h>
@@ -77,6 +78,9 @@ struct SnapshotHistory {
   /// The statements that have read a written table at a chosen snapshot, and the last such table.
   uint64_t written_read_count = 0;
   Oid written_table_id = InvalidOid;
+  /// SharedInvalidMessageCounter, and when a query with nyala.max_staleness first saw that value.
+  std::optional<uint64_t> invalidation_count;
+  std::chrono::steady_clock::time_point invalidation_time;
 };
 
 namespace {
@@ -390,6 +394,28 @@ void check_historical_query(const QueryDesc* query) {
     check_pending_access(query->plannedstmt, statement->shared->chooser_id);
 }
 
+/// True if nothing that the transaction writes or locks can depend on the rows of `statement`.
+bool may_read_stale_rows(const EState* statement) {
+  const PlannedStmt* planned = statement->es_plannedstmt;
+  return planned->commandType == CMD_SELECT && !planned->hasModifyingCTE &&
+         planned->rowMarks == NIL && (XactReadOnly || !IsTransactionBlock()) &&
+         ActivePortal != nullptr && ActivePortal->commandTag == CMDTAG_SELECT &&
+         std::ranges::count_if(list_statement_contexts(), &StatementContext::running_query) <= 1;
+}
+
+/// A snapshot from before a change of the catalog could show a role rows that it never could read.
+void allow_stale_snapshot(ScanOptions& options) {
+  SnapshotHistory& history = get_history();
+  const auto now = std::chrono::steady_clock::now();
+  if (std::exchange(history.invalidation_count, SharedInvalidMessageCounter) !=
+      SharedInvalidMessageCounter) {
+    history.invalidation_time = now;
+  }
+  options.max_staleness = std::min<Duration>(
+      std::chrono::milliseconds(get_settings().max_staleness_ms), now - history.invalidation_time);
+  options.min_timestamp = get_session_context().last_commit_timestamp;
+}
+
 /// True while a cursor's portal starts. Time may pass before its first fetch.
 bool is_opening_cursor() {
   return ActivePortal != nullptr && ActivePortal->status == PORTAL_DEFINED &&
@@ -578,6 +604,8 @@ Timestamp find_statement_timestamp(EState* statement) {
 void set_snapshot_options(EState* statement, ScanOptions& options) {
   options.is_snapshot_leased = get_statement(statement).is_leased;
   options.is_incremental = get_statement_context().snapshot_scope.is_incremental;
+  if (get_settings().max_staleness_ms != 0 && !options.snapshot && may_read_stale_rows(statement))
+    allow_stale_snapshot(options);
 }
 
 std::string explain_expired_snapshot(EState* statement) {

@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import itertools
 import os
 import signal
 import subprocess
@@ -15,7 +16,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
-from cluster_control import BUILD_DIRECTORY
+from cluster_control import BUILD_DIRECTORY, wait_until
 from nyala import RowOutcome
 
 TRUCK_SCHEMA = pa.schema({"id": pa.int64(), "speed": pa.float64(), "version": pa.int32()})
@@ -296,3 +297,22 @@ def test_numbers_outside_the_range_of_their_column_are_rejected(client, table_na
         {"id": 1, "single": float("-inf"), "double": 0},
         {"id": 2, "single": 2.0**-149, "double": float("inf")},
     ]
+
+
+def test_stale_read_misses_only_the_writes_of_other_clients(cluster, trucks, table_name):
+    other_trucks = nyala.connect(cluster.directory).open_table(table_name)
+    bound = datetime.timedelta(seconds=10)
+    versions = itertools.count(1)
+
+    def misses_write():
+        trucks.get_rows({"id": [1]}, max_staleness=bound)
+        version = next(versions)
+        other_trucks.upsert({"id": [1], "version": [version]})
+        rows = trucks.scan(["version"], max_staleness=bound).read_all()
+        return rows.to_pydict() != {"version": [version]}
+
+    wait_until(misses_write)
+    trucks.upsert({"id": [1], "version": [0]})
+    assert trucks.get_rows({"id": [1]}, ["version"], max_staleness=bound)["version"][0].as_py() == 0
+    with pytest.raises(ValueError, match="max_staleness"):
+        trucks.scan(max_staleness=-bound)

@@ -326,6 +326,26 @@ TEST_F(ViewTest, keeps_its_view_while_all_servers_are_down_and_their_pages_are_t
   EXPECT_EQ(get_build_count(), 1);
 }
 
+TEST_F(ViewTest, scans_read_no_tablet_while_their_rounds_time_out) {
+  start_filled_cluster();
+  count_misses({1000, 1000});
+  const auto set_paused = [&](bool is_paused) {
+    for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(is_paused);
+  };
+  set_paused(true);
+  const MonotonicTime start_time = get_time();
+  EXPECT_EQ(get_error_code(collect_rows(make_totals_plan())), ErrorCode::kTimedOut);
+  EXPECT_LE(abs(get_time() - start_time - 30s), 6s);
+  std::optional<Result<ScanResult>> result;
+  client_->collect_rows(table_, make_totals_plan(), {},
+                        [&](Result<ScanResult> done) { result = std::move(done); });
+  get_simulation().run_for(15s);
+  set_paused(false);
+  wait_until([&] { return result.has_value(); });
+  EXPECT_EQ(get_totals(check_ok(*std::move(result))), Totals(1000, 1000));
+  EXPECT_EQ(get_count(ViewCounter::kFallbacks), 0);
+}
+
 TEST_F(ViewTest, keeps_the_changing_pages_of_its_columns_cached_on_servers_without_leaders) {
   cluster_options_.tserver_count = 3;
   cluster_options_.tserver.maintenance.max_unflushed_age = 1s;
