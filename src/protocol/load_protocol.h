@@ -17,8 +17,9 @@ inline constexpr RpcMethod kLoadRowsMethod{170};  ///< These four require PeerRo
 inline constexpr RpcMethod kAwaitBuildMethod{171};
 inline constexpr RpcMethod kSealBuildMethod{172};
 inline constexpr RpcMethod kRenewBuildMethod{173};
-inline constexpr RpcMethod kTransferLoadFileMethod{174};  ///< These two are between servers.
+inline constexpr RpcMethod kTransferLoadFileMethod{174};  ///< These three are between servers.
 inline constexpr RpcMethod kProposeAttachMethod{175};
+inline constexpr RpcMethod kOfferBuildsMethod{176};
 
 /// Unique among the builds of all servers, with high probability.
 using BuildId = TaggedInteger<struct BuildIdTag, uint64_t>;
@@ -54,6 +55,7 @@ struct BuildRequest {
 /// What a failure means for the writes:
 ///
 ///   kNotFound, kReplicaLagging  Not applied. A member may take them again, in order.
+///   kNotLeader                  The same. A leader_address names the tablet's new builder.
 ///   kOutcomeUnknown             They may have applied. Repeat them with kWriteMethod.
 ///   Any other                   Not applied. Send them with kWriteMethod.
 struct LoadResponse {

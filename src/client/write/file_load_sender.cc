@@ -18,6 +18,7 @@ constexpr Duration kProbeTimeout = 10s;
 /// fails counts twice. After a return, the limit is the second one.
 constexpr uint32_t kMaxResendCount = 5;
 constexpr uint32_t kMaxLaterResendCount = 1;
+constexpr uint32_t kMaxRedirectCount = 16;
 /// It doubles with each failure.
 constexpr Duration kResendDelay = 50ms;
 constexpr Duration kRefreshInterval = 1s;
@@ -181,7 +182,7 @@ void FileLoadSender::send_entry(uint32_t tablet_index, RemoteServer& server,
               --tablets_[tablet_index].row_call_count;
               if (response && !response->failure && response->build_id) {
                 add_to_build(tablet_index, server, *held, response->build_id);
-              } else {
+              } else if (!record_redirect(tablet_index, response)) {
                 held->entry.is_ambiguous |= record_failure(tablet_index, response);
               }
               advance_tablet(tablet_index);
@@ -308,14 +309,14 @@ void FileLoadSender::finish_build(std::list<AwaitedBuild>::iterator build,
   (has_requested_seal ? sealed_builds_ : open_builds_).erase(build);
   const auto is_in_build = [&](const auto& held) { return held->build_id == build_id; };
   if (response && !response->failure) {
-    tablet.resend_count = tablet.return_count = 0;
+    tablet.redirect_count = tablet.resend_count = tablet.return_count = 0;
     for (const auto& held : tablet.entries | std::views::filter(is_in_build)) {
       context_.writes.release_sequence(session_, held->entry.sequence);
       remove_entry(*held);
       callbacks_.on_applied(held->entry.row_count, response->commit_timestamp);
     }
     tablet.sent_count -= std::erase_if(tablet.entries, is_in_build);
-  } else {
+  } else if (!record_redirect(tablet_index, response)) {
     if (!tablet.has_failed) ++tablet.resend_count;
     // Unlike a write, a build does not depend on the call.
     const bool is_ambiguous = record_failure(tablet_index, response) || !response;
@@ -333,12 +334,25 @@ bool FileLoadSender::record_failure(uint32_t tablet_index, const Result<LoadResp
     return response || response.error().code != ErrorCode::kUnavailable;
   }
   const ErrorCode code = response->failure->error.code;
-  if (code == ErrorCode::kNotFound)
+  if (code == ErrorCode::kNotFound || code == ErrorCode::kNotLeader)
     context_.router.refresh_table(*routes_->tablets[tablet_index]->table, kRefreshInterval);
   tablet.must_return_entries |=
       tablet.resend_count > (tablet.return_count == 0 ? kMaxResendCount : kMaxLaterResendCount) ||
-      (code != ErrorCode::kNotFound && code != ErrorCode::kReplicaLagging);
+      (code != ErrorCode::kNotFound && code != ErrorCode::kNotLeader &&
+       code != ErrorCode::kReplicaLagging);
   return code == ErrorCode::kOutcomeUnknown;
+}
+
+bool FileLoadSender::record_redirect(uint32_t tablet_index, const Result<LoadResponse>& response) {
+  if (!response || !response->failure) return false;
+  TabletState& tablet = tablets_[tablet_index];
+  const auto& replicas = routes_->tablets[tablet_index]->replicas;
+  const auto builder =
+      std::ranges::find(replicas, response->failure->leader_address, &RemoteServer::address);
+  if (builder == replicas.end() || tablet.redirect_count >= kMaxRedirectCount) return false;
+  tablet.has_failed = true;
+  tablet.next_server = *builder;
+  return true;
 }
 
 void FileLoadSender::recover_tablet(uint32_t tablet_index) {
@@ -353,11 +367,15 @@ void FileLoadSender::recover_tablet(uint32_t tablet_index) {
     std::erase(get_state(*tablet.server).tablet_indexes, tablet_index);
   tablet.has_failed = false;
   tablet.sent_count = 0;
+  if (tablet.next_server != nullptr) {
+    tablet.server = std::exchange(tablet.next_server, nullptr);
+    ++tablet.redirect_count;
+  }
   if (!std::exchange(tablet.must_return_entries, false)) {
     for (const auto& held : tablet.entries) held->build_id = {};
     return advance_tablet(tablet_index);
   }
-  tablet.resend_count = 0;
+  tablet.redirect_count = tablet.resend_count = 0;
   tablet.resume_time = context_.scheduler.get_time() +
                        kMinPause * (1 << std::min(tablet.return_count++, kMaxPauseDoublingCount));
   for (const auto& held : std::exchange(tablet.entries, {})) {

@@ -79,6 +79,8 @@ class FileLoadSender {
     size_t sent_count = 0;
     /// The builder. It changes only while no entry is sent.
     RemoteServer* server = nullptr;
+    /// Set from a redirect until then.
+    RemoteServer* next_server = nullptr;
     MonotonicTime renewal_time;
     size_t row_call_count = 0;
     std::vector<std::list<AwaitedBuild>::iterator> builds;
@@ -88,7 +90,8 @@ class FileLoadSender {
     /// These two are set from a failure until the entries are sent again or given back.
     bool has_failed = false;
     bool must_return_entries = false;
-    /// The failures and the returns since a build last applied.
+    /// The redirects, the other failures and the returns since a build last applied.
+    uint32_t redirect_count = 0;
     uint32_t resend_count = 0;
     uint32_t return_count = 0;
     MonotonicTime resume_time;
@@ -129,6 +132,8 @@ class FileLoadSender {
   void request_seal(AwaitedBuild& build);
   /// Returns true if the failure leaves the outcome unknown.
   bool record_failure(uint32_t tablet_index, const Result<LoadResponse>& response);
+  /// Returns false unless `response` names another builder that the tablet may follow.
+  bool record_redirect(uint32_t tablet_index, const Result<LoadResponse>& response);
   void recover_tablet(uint32_t tablet_index);
   void remove_entry(const HeldEntry& held);
 

@@ -50,6 +50,7 @@ struct LoadBuild {
   MonotonicTime last_write_time;
   /// Set once it has waited for a member that is not ready.
   std::optional<MonotonicTime> member_deadline;
+  size_t max_row_count = 0;
   /// It takes no further write.
   bool is_sealed = false;
   /// In the order of their arrival. A running job has taken them.

@@ -8,7 +8,8 @@ namespace {
 
 using Request = pb::TransferLoadFileRequest;
 
-constexpr Duration kStepTimeout = std::chrono::seconds(20);
+/// A step waits for the threads and links of both ends. close_connection ends it sooner.
+constexpr Duration kStepTimeout = std::chrono::minutes(2);
 
 Request make_request(TabletId tablet_id, LoadFileId id, Request::Step step) {
   Request request;

@@ -42,6 +42,8 @@ class LoadFileTransfer {
   void distribute_file(BuiltFile file, std::vector<Member> members, CompletionCallback on_done);
   /// Returns the size of the files that `server_id` is receiving from this server.
   uint64_t get_pending_bytes(ServerId server_id) const;
+  /// Fails the transfers to a member that is down.
+  void close_connection(const Address& address) { rpc_client_.close_connection(address); }
   /// Asks `members` to remove a file that no entry attaches. One that misses this waits for the
   /// expiry.
   void remove_file(TabletId tablet_id, LoadFileId id, std::span<const Member> members);

@@ -25,8 +25,15 @@ constexpr size_t kDelayMergeBacklog = 24;
 
 /// A member counts as down for a moment after each stall.
 constexpr Duration kMaxMemberWait = 3s;
+/// The transfers to a member fail once it has been down for this long.
+constexpr Duration kMaxDownDuration = 10s;
 /// See has_transfer_backlog.
 constexpr uint64_t kMaxPendingFileBytes = 64 << 20;
+
+/// A load file is not sent through a relay.
+bool is_reachable(const PeerStatus& peer) { return peer.is_alive && !peer.is_relayed; }
+
+Error make_redirect_error() { return {ErrorCode::kNotLeader, "another member builds the tablet"}; }
 
 Error make_resend_error(std::string_view reason) {
   return {ErrorCode::kReplicaLagging, fmt::format("the write must be sent again: {}", reason)};
@@ -64,7 +71,8 @@ LoadService::LoadService(Environment& environment, RpcServer& rpc_server,
       received_bytes_(get_counter(environment.get_metrics(), "nyala_load_received_bytes_total",
                                   "Bytes of packed rows that loaders have sent to this server.")),
       returned_rows_(get_counter(environment.get_metrics(), "nyala_load_returned_rows_total",
-                                 "Rows of failed builds, which their clients must send again.")) {
+                                 "Rows of failed builds, which their clients must send again.")),
+      balancer_(environment, rpc_server, server_id, held_bytes_) {
   rpc_server.register_handler(kLoadRowsMethod, PeerRole::kReadWrite,
                               std::bind_front(&LoadService::handle_rows, this));
   rpc_server.register_handler(kAwaitBuildMethod, PeerRole::kReadWrite,
@@ -79,6 +87,10 @@ void LoadService::send_response(const RpcResponder& responder, TabletId tablet_i
                                 const Result<Timestamp>& result) const {
   LoadResponse response{context_.target.host.read_clock(), build_id, result.value_or({})};
   if (!result) response.failure = {tablet_id, result.error()};
+  if (const Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
+      tablet != nullptr && !result && result.error().code == ErrorCode::kNotLeader) {
+    response.failure->leader_address = balancer_.find_builder(*tablet).value_or({});
+  }
   responder.send_response(encode_message(response));
 }
 
@@ -94,8 +106,10 @@ void LoadService::handle_rows(const SharedBytes& encoded, RpcResponder responder
   send_delayed_responses();
   limit_open_builds();
   start_jobs();
-  if (!std::exchange(is_polling_, true))
-    context_.target.loop.start_timer(kPollInterval, [this] { poll_builds(); });
+  if (std::exchange(is_polling_, true)) return;
+  poll_time_ = context_.target.loop.get_monotonic_time();
+  down_times_.clear();
+  context_.target.loop.start_timer(kPollInterval, [this] { poll_builds(); });
 }
 
 Result<void> LoadService::check_write(const Tablet& tablet, const LoadRowsRequest& request) const {
@@ -128,7 +142,7 @@ bool LoadService::are_members_ready(const Tablet& tablet) const {
   const auto is_ready = [&](const Member& member) {
     const auto peer = std::ranges::find(peers, member.server_id, &PeerStatus::server_id);
     return member.server_id == server_id_ ||
-           (peer != peers.end() && peer->is_alive && !peer->is_disk_full);
+           (peer != peers.end() && is_reachable(*peer) && !peer->is_disk_full);
   };
   return !status.has_pending_configuration && status.configuration.has_voter(server_id_) &&
          std::ranges::all_of(status.configuration.members, is_ready);
@@ -141,10 +155,21 @@ bool LoadService::has_transfer_backlog(const Tablet& tablet) const {
   });
 }
 
+// Hashing fills the builds of all tablets at the same time, and no job would run until then. So the
+// first ones have different sizes. From a quarter of a rowset on, they need no merge.
+size_t LoadService::choose_max_row_count(const TabletBuilds& state) const {
+  const size_t row_count = limits_.max_build_row_count;
+  if (!state.builds.empty() ||
+      tablets_.size() <= 2 * environment_.get_executor().get_thread_count())
+    return row_count;
+  return row_count - environment_.get_random().draw_below(row_count * 2 / 3);
+}
+
 Result<BuildId> LoadService::add_write(LoadRowsRequest request) {
   const TabletId tablet_id = request.write.tablet_id;
   const Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
   RETURN_IF_ERROR(check_loadable_tablet(tablet));
+  if (balancer_.find_builder(*tablet)) return std::unexpected(make_redirect_error());
   RETURN_IF_ERROR(check_write(*tablet, request));
   if (!tablets_.contains(tablet_id) && !are_members_ready(*tablet))
     return std::unexpected(make_resend_error("a member is not ready"));
@@ -163,7 +188,7 @@ Result<BuildId> LoadService::add_write(LoadRowsRequest request) {
   if (!state.builds.empty()) {
     if (LoadBuild& build = state.builds.back();
         build.size_bytes + request.size_bytes > limits_.max_build_bytes ||
-        build.row_count + request.row_count > limits_.max_build_row_count ||
+        build.row_count + request.row_count > build.max_row_count ||
         build.writes.size() == kMaxBuildWriteCount) {
       seal_build(tablet_id, build);
     }
@@ -172,7 +197,8 @@ Result<BuildId> LoadService::add_write(LoadRowsRequest request) {
   if (state.builds.empty() || state.builds.back().is_sealed) {
     state.builds.push_back({.id = {environment_.get_random().draw_uint64() | 1},
                             .descriptor = tablet->get_descriptor(),
-                            .creation_time = now});
+                            .creation_time = now,
+                            .max_row_count = choose_max_row_count(state)});
   }
   LoadBuild& build = state.builds.back();
   const size_t earlier_bytes = build.held_bytes;
@@ -268,11 +294,44 @@ void LoadService::poll_builds() {
     }
   }
   start_jobs();
+  const Duration elapsed = now - std::exchange(poll_time_, now);
+  if (running_count_ != 0) balancer_.record_busy_time(elapsed, running_held_bytes_);
+  offer_waiting_tablet();
+  check_peers(now);
   std::erase_if(tablets_, [](const auto& entry) { return entry.second.builds.empty(); });
   std::erase_if(finished_builds_,
                 [&](const auto& entry) { return entry.second.expiry_time <= now; });
   is_polling_ = !tablets_.empty() || !finished_builds_.empty();
   if (is_polling_) context_.target.loop.start_timer(kPollInterval, [this] { poll_builds(); });
+}
+
+void LoadService::check_peers(MonotonicTime now) {
+  for (const PeerStatus& peer : context_.target.host.get_peers()) {
+    if (is_reachable(peer) || !peer.shares_group) {
+      down_times_.erase(peer.server_id);
+    } else if (now - down_times_.try_emplace(peer.server_id, now).first->second >
+               kMaxDownDuration) {
+      transfer_.close_connection(peer.address);
+    }
+  }
+}
+
+void LoadService::offer_waiting_tablet() {
+  // The builds that wait for members or merges are not in ready_tablets_.
+  if (ready_tablets_.empty() ||
+      !balancer_.should_offer(held_bytes_ - open_bytes_ - running_held_bytes_)) {
+    return;
+  }
+  const TabletId tablet_id =
+      ready_tablets_[environment_.get_random().draw_below(ready_tablets_.size())];
+  const auto state = tablets_.find(tablet_id);
+  const Tablet* tablet = context_.target.registry.find_tablet(tablet_id);
+  if (state == tablets_.end() || state->second.builds.empty() || tablet == nullptr) return;
+  size_t size_bytes = 0;
+  for (const LoadBuild& build : state->second.builds) size_bytes += build.held_bytes;
+  balancer_.offer_tablet(*tablet, size_bytes, [this, tablet_id] {
+    if (tablets_.contains(tablet_id)) fail_builds(tablet_id, make_redirect_error());
+  });
 }
 
 void LoadService::seal_build(TabletId tablet_id, LoadBuild& build) {
@@ -354,9 +413,12 @@ void LoadService::start_job(TabletId tablet_id, TabletBuilds& state) {
   state.is_running = true;
   ++running_count_;
   running_bytes_ += build.size_bytes;
+  running_held_bytes_ += build.held_bytes;
   auto on_built = [this, &build] {
     --running_count_;
     running_bytes_ -= build.size_bytes;
+    running_held_bytes_ -= build.held_bytes;
+    balancer_.record_built_bytes(build.held_bytes);
     held_bytes_ -= std::exchange(build.held_bytes, 0);
     send_delayed_responses();
     start_jobs();
@@ -385,7 +447,8 @@ void LoadService::finish_build(TabletId tablet_id, LoadBuild build,
                                const Result<Timestamp>& result) {
   held_bytes_ -= build.held_bytes;
   if (!build.is_sealed) open_bytes_ -= build.held_bytes;
-  if (!result && build.size_bytes >= limits_.min_build_bytes) {
+  if (!result && build.size_bytes >= limits_.min_build_bytes &&
+      result.error().code != ErrorCode::kNotLeader) {
     spdlog::info("tablet {}: {} rows of a load were not attached: {}", tablet_id, build.row_count,
                  result.error());
   }
@@ -397,6 +460,12 @@ void LoadService::finish_build(TabletId tablet_id, LoadBuild build,
     for (const auto& waiter : participant.waiters)
       send_response(waiter.responder, tablet_id, build.id, result);
   }
+  // Their awaits must arrive while the result is kept.
+  std::erase_if(delayed_responses_, [&](const DelayedResponse& delayed) {
+    if (delayed.build.build_id != build.id) return false;
+    send_response(delayed.responder, tablet_id, build.id, Timestamp());
+    return true;
+  });
   finished_builds_.emplace(build.id, std::move(finished));
 }
 

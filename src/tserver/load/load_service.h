@@ -7,6 +7,7 @@
 #include <set>
 
 #include "tserver/load/build_job.h"
+#include "tserver/load/builder_balancer.h"
 #include "tserver/load/load_build.h"
 
 namespace nyala {
@@ -72,6 +73,7 @@ class LoadService {
   bool are_members_ready(const Tablet& tablet) const;
   /// True while a member has so many files to fetch that another one would only wait.
   bool has_transfer_backlog(const Tablet& tablet) const;
+  size_t choose_max_row_count(const TabletBuilds& state) const;
   LoadBuild* find_build(const BuildRequest& request);
   void send_response(const RpcResponder& responder, TabletId tablet_id, BuildId build_id,
                      const Result<Timestamp>& result) const;
@@ -79,6 +81,9 @@ class LoadService {
 
   /// Repeats while there is any state.
   void poll_builds();
+  void check_peers(MonotonicTime now);
+  /// Offers a tablet whose build waits for a job to another member.
+  void offer_waiting_tablet();
   void seal_build(TabletId tablet_id, LoadBuild& build);
   /// Seals the largest builds, so that the jobs free memory before the limit is reached.
   void limit_open_builds();
@@ -113,7 +118,13 @@ class LoadService {
   /// The jobs that are writing their files, and their LoadBuild::size_bytes.
   size_t running_count_ = 0;
   size_t running_bytes_ = 0;
+  /// Their LoadBuild::held_bytes.
+  size_t running_held_bytes_ = 0;
   bool is_polling_ = false;
+  MonotonicTime poll_time_;
+  /// When each peer that is unreachable was first found to be.
+  std::map<ServerId, MonotonicTime> down_times_;
+  BuilderBalancer balancer_;
 };
 
 }  // namespace nyala

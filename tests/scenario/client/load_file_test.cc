@@ -106,8 +106,14 @@ TEST_F(LoadFileTest, attaches_one_file_for_several_loaders_without_logging_rows)
   EXPECT_EQ(loaders_.front().sender->get_acknowledged_row_count(), 50'000);
   // A row has 11 bytes, and each of the three replicas would log it.
   EXPECT_LT(sum_metric("nyala_wal_written_bytes_total") - wal_bytes, 150'000 * 3 * 4);
-  EXPECT_EQ(loaders_.front().sender->get_max_commit_timestamp(),
-            loaders_.back().sender->get_max_commit_timestamp());
+  // The last entry of the slowest loader can miss the build.
+  const Timestamp commit_timestamp =
+      std::ranges::min(loaders_ | std::views::transform([](const Loader& loader) {
+                         return loader.sender->get_max_commit_timestamp();
+                       }));
+  EXPECT_TRUE(check_ok(read_counts({.snapshot = Snapshot{commit_timestamp - 1}})).empty());
+  EXPECT_EQ(check_ok(read_counts({.snapshot = Snapshot{commit_timestamp}})).size(),
+            count_attached_rows());
   increment_rows(0, 150'000 / 10);
   EXPECT_EQ(check_ok(read_counts()).at(0), 2);
 }
@@ -270,6 +276,36 @@ TEST_F(LoadFileTest, attaches_each_row_at_its_first_attempt_on_slow_links_while_
   for (SimulatedNode& node : nodes) get_simulation().set_bandwidth(node.get_host_name(), 0);
   expected.merge(make_counts(-100, 0, round_count));
   expect_counts(expected);
+}
+
+TEST_F(LoadFileTest, leaves_the_builds_of_a_slow_server_to_the_other_members) {
+  constexpr int64_t kRowCount = 600'000;
+  constexpr Duration kSlowTaskDuration = 500ms;
+  cluster_options_.tserver.min_load_file_bytes = 100;
+  cluster_options_.tserver.storage.rows_per_block = 256;
+  cluster_options_.tserver.storage.max_rowset_row_count = 2048;
+  client_options_.max_tablet_write_bytes = 2000;
+  start_cluster(make_count_table(90));
+  SimulatedNode& slow_node = cluster_->get_tservers()[0];
+  slow_node.get_machine().set_executor_delay(kSlowTaskDuration);
+  start_loader();
+  start_loader();
+  const MonotonicTime start_time = get_time();
+  for (int64_t key = 0; key < kRowCount; key += 10'000) {
+    load_rows(key % 20'000 == 0 ? loaders_.front() : loaders_.back(),
+              make_increments(key, key + 10'000));
+    get_simulation().run_for(200ms);
+  }
+  for (Loader& loader : loaders_) loader.sender->flush_rows();
+  for (Loader& loader : loaders_) finish_load(loader);
+
+  EXPECT_GT(slow_node.get_metric("nyala_load_moved_tablets_total"), 15);
+  EXPECT_LT(slow_node.get_metric("nyala_load_attached_rows_total"), kRowCount / 10);
+  // The flush may log the last entry of each tablet and loader.
+  EXPECT_GT(count_attached_rows(), kRowCount - 90 * 2 * 200);
+  EXPECT_LT(get_time() - start_time, 30s);
+  slow_node.get_machine().set_executor_delay(0s);
+  expect_counts(make_counts(0, kRowCount, 1));
 }
 
 TEST_F(LoadFileTest, repeats_ambiguous_writes_after_a_delay_beyond_the_retry_window) {
