@@ -97,6 +97,9 @@ TEST_F(LoadFileTest, attaches_one_file_for_several_loaders_without_logging_rows)
     load_rows(start_loader(), make_increments(part * 50'000, (part + 1) * 50'000));
   get_simulation().run_for(500ms);
   EXPECT_TRUE(check_ok(read_counts()).empty());
+  // The last entries of all loaders then arrive before the first loader seals the file.
+  for (const SimulatedNode& node : cluster_->get_tservers())
+    get_simulation().set_send_delay(node.get_host_name(), 5ms, 1);
   for (Loader& loader : loaders_) loader.sender->flush_rows();
   for (Loader& loader : loaders_) finish_load(loader);
 
