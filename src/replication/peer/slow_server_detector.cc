@@ -21,9 +21,6 @@ struct OutlierLimit {
 /// By ServerResource. Flushes, merges and copies slow a healthy server's WAL for seconds.
 constexpr std::array<OutlierLimit, kResourceCount> kTypicalLimits{{{1.5, 2}, {3, 3}, {1.5, 2}}};
 constexpr OutlierLimit kRecurringLimit{2, 8};
-/// Of the workers' current delay over the peak. Such a server soon makes all queries wait for
-/// admission.
-constexpr OutlierLimit kCurrentLimit{3, 10};
 /// A stall exceeds both: the first over the peak, and the second over the typical delay.
 constexpr OutlierLimit kStallPeakLimit{2, 250};
 constexpr OutlierLimit kStallTypicalLimit{10, 0};
@@ -217,8 +214,6 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
     if (resource == kNetworkResource) reference_round_trips_ = reference;
     has_outlier |= is_outlier(own.recurring, reference.peak, kRecurringLimit) ||
                    is_outlier(own.typical, reference.typical, kTypicalLimits[resource], tolerance);
-    has_outlier |=
-        resource == kWorkerResource && is_outlier(own.current, reference.peak, kCurrentLimit);
     has_stall |= is_outlier(own.current, reference.peak, kStallPeakLimit, tolerance) &&
                  is_outlier(own.current, reference.typical, kStallTypicalLimit);
   }

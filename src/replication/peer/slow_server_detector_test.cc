@@ -115,7 +115,8 @@ TEST_F(SlowServerDetectorTest, an_explained_delay_of_the_workers_is_neither_slow
   workers_ = {.delay = 900ms};
   EXPECT_EQ(count_ticks_until_change(2ms), kMaxTickCount);
   workers_.unexplained_delay = 90ms;
-  EXPECT_EQ(count_ticks_until_change(2ms), 3);
+  // These are 5% of the ticks whose pauses count.
+  EXPECT_EQ(count_ticks_until_change(2ms), 7);
 }
 
 TEST_F(SlowServerDetectorTest, the_load_of_the_event_loop_explains_late_writes_but_no_hung_disk) {
