@@ -28,8 +28,8 @@ Result<std::string> hash_chunk(const File& file, uint64_t offset, uint64_t size_
 }
 
 void send_result(const RpcResponder& responder, Result<std::string> response) {
-  if (response) return responder.send_shared_response(SharedBytes(*std::move(response)));
-  responder.send_error(response.error());
+  if (!response) return responder.send_error(response.error());
+  responder.send_shared_response(SharedBytes(*std::move(response)), TrafficClass::kBackground);
 }
 
 }  // namespace

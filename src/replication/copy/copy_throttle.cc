@@ -14,6 +14,10 @@ constexpr double kSlowIncreaseFactor = 1.02;
 constexpr double kSlowRangeStart = 0.75;
 constexpr double kSlowRangeEnd = 1.25;
 constexpr double kDecreaseFactor = 0.85;
+/// A delay that remains at this part of the recent peak throughput has another cause, such as a
+/// machine that loses its CPUs to other tenants. The peak halves in five minutes.
+constexpr double kMinRateOverPeak = 0.5;
+constexpr double kPeakDecayFactor = 0.9997;
 /// The rate also sizes the chunks, so it may exceed the throughput of a copy with long round trips.
 constexpr double kMaxRateOverThroughput = 2;
 constexpr uint64_t kChunksPerSecond = 1000;
@@ -88,13 +92,15 @@ void CopyThrottle::adjust_rate(MonotonicTime now) {
   is_copying_ = window_bytes > 0 || now < std::ranges::max(next_transfer_times_);
   // At the minimum rate, copies are not the cause: the load has changed.
   const Trend trend = end_windows(/*is_normal=*/!is_copying_ || rate_ == min_rate_);
+  peak_throughput_ *= kPeakDecayFactor;
   if (window_bytes == 0 || window_time <= Duration()) return;
   const double throughput = static_cast<double>(window_bytes) / window_time.count();
   const Trend previous_trend = std::exchange(trend_, trend);
+  const double used_rate = std::min(rate_, throughput);
+  if (trend == Trend::kNormal) peak_throughput_ = std::max(peak_throughput_, used_rate);
   if (trend == Trend::kRising) {
-    const double used_rate = std::min(rate_, throughput);
     if (previous_trend == Trend::kNormal) congested_rate_ = used_rate;
-    rate_ = std::max(min_rate_, used_rate * kDecreaseFactor);
+    rate_ = std::max({min_rate_, kMinRateOverPeak * peak_throughput_, used_rate * kDecreaseFactor});
   } else if (trend == Trend::kNormal && rate_ < kMaxRateOverThroughput * throughput) {
     const bool is_near_congestion =
         rate_ > congested_rate_ * kSlowRangeStart && rate_ < congested_rate_ * kSlowRangeEnd;

@@ -9,7 +9,9 @@
 namespace nyala {
 
 /// Raises the rate while foreground latency stays near what it was without copies, and cuts it when
-/// latency rises. journal/design/copy-throttling.md compares this with fixed rates.
+/// latency rises, down to half of its recent peak. The chunks are also background responses, so
+/// HeavyWorkGovernor bounds their queues together with those of other heavy work. See
+/// journal/design/copy-throttling.md and repair-and-return.md.
 class CopyThrottle {
  public:
   enum class Direction : uint8_t { kSend, kReceive };
@@ -51,6 +53,8 @@ class CopyThrottle {
   double rate_;
   /// The throughput at which latency last began to rise.
   double congested_rate_ = 0;
+  /// A decaying maximum of the throughput at a normal latency.
+  double peak_throughput_ = 0;
   bool is_copying_ = false;
   Trend trend_ = Trend::kNormal;
   std::array<LatencyWindow, 2> windows_;

@@ -20,7 +20,9 @@ struct Measurement {
 
 /// Copies as fast as allowed for a minute, and measures the last 30 seconds.
 /// Foreground latency is 2 ms, plus up to `max_noise`, plus the queue of what exceeds `spare_rate`.
-Measurement measure_copy(uint64_t spare_rate, Duration max_noise = {}) {
+/// In those 30 seconds, it has `brownout_delay` more in every second period of 2 s.
+Measurement measure_copy(uint64_t spare_rate, Duration max_noise = {},
+                         Duration brownout_delay = {}) {
   CopyThrottle throttle(kMinRate, kMaxRate);
   Random random(1);
   Duration queue_delay{};
@@ -36,7 +38,8 @@ Measurement measure_copy(uint64_t spare_rate, Duration max_noise = {}) {
                                            Duration(125ms) * static_cast<int64_t>(rate) /
                                                static_cast<int64_t>(spare_rate) -
                                            125ms);
-    const Duration latency = 2ms + queue_delay + Duration(random.draw_below(max_noise.count() + 1));
+    Duration latency = 2ms + queue_delay + Duration(random.draw_below(max_noise.count() + 1));
+    if (window >= 260 && window / 16 % 2 == 0) latency += brownout_delay;
     for (size_t sample = 0; sample < 10; ++sample) {
       throttle.record_latency(CopyThrottle::Signal::kRoundTrip, latency);
     }
@@ -65,6 +68,12 @@ TEST(CopyThrottle, settles_just_below_the_spare_bandwidth) {
 
 TEST(CopyThrottle, does_not_take_noise_for_congestion) {
   EXPECT_GT(measure_copy(50'000'000, /*max_noise=*/20ms).mean_rate, 40'000'000);
+}
+
+TEST(CopyThrottle, keeps_half_of_its_rate_during_delays_with_another_cause) {
+  const Measurement measurement = measure_copy(50'000'000, {}, /*brownout_delay=*/20ms);
+  EXPECT_GT(measurement.mean_rate, 25'000'000);
+  EXPECT_LT(measurement.max_queue_delay, 15ms);
 }
 
 TEST(CopyThrottle, stays_within_its_limits) {
