@@ -1,6 +1,7 @@
 #include "master/placement/balance_potential.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace nyala {
 namespace {
@@ -39,11 +40,12 @@ BalancePotential::BalancePotential(std::span<ServerLoad* const> servers,
 }
 
 double BalancePotential::compute_gain(const ServerLoad& source, const ServerLoad& target,
-                                      const ResourceUsage& usage) const {
+                                      const ResourceUsage& usage, int replica_count) const {
   const auto compute_usage_gain = [&](double ResourceUsage::* resource, double margin) {
     const double difference = source.usage.*resource - target.usage.*resource;
-    return compute_square_decrease(difference / scale_.*resource - margin,
-                                   usage.*resource / scale_.*resource);
+    const double amount = usage.*resource / scale_.*resource;
+    return compute_square_decrease(difference / scale_.*resource - std::copysign(margin, amount),
+                                   amount);
   };
   const auto compute_space_gain = [&](const ServerLoad& server, double sign) {
     const double margin_bytes = sign * kSpaceMargin * server.disk_capacity_bytes;
@@ -51,7 +53,7 @@ double BalancePotential::compute_gain(const ServerLoad& source, const ServerLoad
            compute_space_term(server, margin_bytes + sign * usage.disk_bytes);
   };
   const int count_difference = source.total.replica_count - target.total.replica_count;
-  return compute_square_decrease(count_difference, 1) / (count_scale_ * count_scale_) +
+  return compute_square_decrease(count_difference, replica_count) / (count_scale_ * count_scale_) +
          compute_usage_gain(&ResourceUsage::disk_bytes, kBytesMargin) +
          compute_usage_gain(&ResourceUsage::write_bytes_per_second, kWriteRateMargin) +
          compute_space_gain(source, -1) + compute_space_gain(target, 1);
@@ -61,6 +63,42 @@ double BalancePotential::compute_space_term(const ServerLoad& server, double add
   const double pressure = compute_disk_pressure(server, added_bytes);
   // With this factor, a byte costs the same on all disks that are equally full.
   return kSpaceWeight * server.disk_capacity_bytes / scale_.disk_bytes * pressure * pressure;
+}
+
+BalanceTolerance::BalanceTolerance(ClusterLoad& load, const MasterOptions& options)
+    : rack_means_(load.get_servers().size() + 1) {
+  const std::vector<ServerLoad*> servers = load.list_assignable_servers();
+  scale_ = BalancePotential(servers, options).get_scale();
+  for (const ServerLoad* server : servers) ++rack_means_[server->rack_index].server_count;
+  cluster_mean_.server_count = static_cast<double>(servers.size());
+  for (const ServerLoad* server : servers) {
+    for (Mean* mean : {&cluster_mean_, &rack_means_[server->rack_index]}) {
+      mean->replica_count += server->total.replica_count / mean->server_count;
+      mean->usage.add_usage(server->usage, 1 / mean->server_count);
+    }
+  }
+}
+
+bool BalanceTolerance::allows_move(const ServerLoad& source, const ServerLoad& target,
+                                   const ResourceUsage& usage) const {
+  return allows_change(source, usage, -1) && allows_change(target, usage, 1) &&
+         compute_disk_pressure(target, usage.disk_bytes) == 0;
+}
+
+bool BalanceTolerance::allows_change(const ServerLoad& server, const ResourceUsage& usage,
+                                     int sign) const {
+  const auto is_near = [&](const Mean& mean) {
+    const auto is_usage_near = [&](double ResourceUsage::* resource, double gap) {
+      const double excess = sign * (server.usage.*resource - mean.usage.*resource);
+      return usage.*resource == 0 || excess + usage.*resource <= gap / 2 * scale_.*resource;
+    };
+    return sign * (server.total.replica_count - mean.replica_count) + 1 <=
+               kMeanGap / 2 * mean.replica_count &&
+           is_usage_near(&ResourceUsage::disk_bytes, kBytesGap) &&
+           is_usage_near(&ResourceUsage::write_bytes_per_second, kWriteRateGap);
+  };
+  const Mean& rack_mean = rack_means_[server.rack_index];
+  return is_near(cluster_mean_) && (rack_mean.server_count == 1 || is_near(rack_mean));
 }
 
 double compute_disk_pressure(const ServerLoad& server, double added_bytes) {

@@ -7,6 +7,8 @@
 #include <tuple>
 
 #include "master/placement/balance_potential.h"
+#include "master/placement/link_weights.h"
+#include "master/placement/move_rules.h"
 
 namespace nyala {
 namespace {
@@ -16,10 +18,6 @@ constexpr size_t kMaxLeaderMoveCount = 64;
 /// Bounds the duration of a pass over a cluster that no move can balance: for one target, this many
 /// sources besides its peers are searched.
 constexpr size_t kMaxSourceCount = 16;
-/// With only 4, the write rates of 600 servers with skewed tables stay 36% apart instead of 10%.
-constexpr size_t kMaxExtraPeerCount = 8;
-/// A table's replicas on one server may differ from their mean by this fraction, rounded outwards.
-constexpr double kTableSpreadTolerance = 0.25;
 
 /// One quantity that balancing evens out.
 struct Dimension {
@@ -84,7 +82,8 @@ class Distribution {
         get_value(source) > mean || (dimension_.resource == nullptr && summary.max <= 1.04 * mean &&
                                      get_value(source) - 1 >= 0.96 * mean);
     return has_surplus && get_value(target) < mean &&
-           compute_lasting_difference(source, target) > std::max(dimension_.min_gap, 0.08 * mean);
+           compute_lasting_difference(source, target) >
+               std::max(dimension_.min_gap, kMeanGap * mean);
   }
 
   /// Is negative while the usage of all servers rises or falls quickly.
@@ -104,14 +103,15 @@ class Distribution {
 
 /// Counts come first: those moves spread each table, which evens out most of the bytes and writes.
 std::vector<Dimension> list_replica_dimensions(const ResourceUsage& scale) {
-  return {{[](const ServerLoad& server) { return server.total.replica_count; }},
-          {[](const ServerLoad& server) { return compute_disk_pressure(server); }, 0.05,
-           &ResourceUsage::disk_bytes},
-          {[](const ServerLoad& server) { return server.usage.disk_bytes; }, 0.1 * scale.disk_bytes,
-           &ResourceUsage::disk_bytes, &ResourceUsage::disk_bytes_range},
-          {[](const ServerLoad& server) { return server.usage.write_bytes_per_second; },
-           0.2 * scale.write_bytes_per_second, &ResourceUsage::write_bytes_per_second,
-           &ResourceUsage::write_rate_range}};
+  return {
+      {[](const ServerLoad& server) { return server.total.replica_count; }},
+      {[](const ServerLoad& server) { return compute_disk_pressure(server); }, 0.05,
+       &ResourceUsage::disk_bytes},
+      {[](const ServerLoad& server) { return server.usage.disk_bytes; },
+       kBytesGap * scale.disk_bytes, &ResourceUsage::disk_bytes, &ResourceUsage::disk_bytes_range},
+      {[](const ServerLoad& server) { return server.usage.write_bytes_per_second; },
+       kWriteRateGap * scale.write_bytes_per_second, &ResourceUsage::write_bytes_per_second,
+       &ResourceUsage::write_rate_range}};
 }
 
 /// Takes its sources and targets from one dimension, and judges the moves in all of them.
@@ -126,7 +126,7 @@ class ReplicaBalancer {
         potential_(potential),
         resource_(dimension.resource),
         distribution_(load, dimension),
-        assignable_servers_(load.list_assignable_servers()) {}
+        rules_(load, options) {}
 
   bool plan_move(PlannedMoves& moves) {
     const std::vector<ServerLoad*> servers = distribution_.list_most_loaded_first();
@@ -134,12 +134,15 @@ class ReplicaBalancer {
     for (ServerLoad* target : servers | std::views::reverse) {
       if (!distribution_.has_gap(*servers.front(), *target)) break;
       if (is_busy(target) || exhausted_target_ids_.contains(target->server_id)) continue;
-      const std::optional<Candidate> candidate = find_candidate(servers, *target);
+      std::optional<Candidate> candidate = find_candidate(servers, *target);
+      if (!candidate && resource_ != nullptr) candidate = find_swap(servers, *target, is_busy);
       if (!candidate) {
         exhausted_target_ids_.insert(target->server_id);
         continue;
       }
       add_replica_move(load_, *candidate->tablet, *candidate->source, *target, moves);
+      if (candidate->returned_tablet != nullptr)
+        add_replica_move(load_, *candidate->returned_tablet, *target, *candidate->source, moves);
       return true;
     }
     return false;
@@ -147,12 +150,20 @@ class ReplicaBalancer {
 
  private:
   /// Lower is better.
-  using Cost = std::tuple<bool, int, bool, int, double>;
+  using Cost = std::tuple<bool, int, bool, bool, int, double>;
 
   struct Candidate {
     Cost cost;
     const pb::TabletRecord* tablet;
     ServerLoad* source;
+    /// If set, it moves from the target to the source.
+    const pb::TabletRecord* returned_tablet = nullptr;
+  };
+
+  struct SwappedReplica {
+    const pb::TabletRecord* tablet;
+    ResourceUsage usage;
+    int new_peer_count = 0;
   };
 
   /// Considers the most loaded server that can give a replica, and the target's own peers.
@@ -178,6 +189,57 @@ class ReplicaBalancer {
     return best;
   }
 
+  /// Exchanges a replica for the target's lightest one of the same table, which keeps all counts.
+  std::optional<Candidate> find_swap(const std::vector<ServerLoad*>& servers,
+                                     const ServerLoad& target, const auto& is_busy) {
+    std::optional<Candidate> best;
+    size_t source_count = 0;
+    for (ServerLoad* source : servers) {
+      if (best || source_count == kMaxSourceCount || !distribution_.has_gap(*source, target)) break;
+      if (!distribution_.should_move(*source, target) || is_busy(source) ||
+          blocked_racks_.contains({source->rack_index, target.rack_index})) {
+        continue;
+      }
+      ++source_count;
+      std::map<uint64_t, SwappedReplica> lightest_replicas;
+      for (const SwappedReplica& replica : list_swappable_replicas(target, *source)) {
+        auto& lightest =
+            lightest_replicas.try_emplace(replica.tablet->table_id(), replica).first->second;
+        if (replica.usage.*resource_ < lightest.usage.*resource_) lightest = replica;
+      }
+      for (SwappedReplica& replica : list_swappable_replicas(*source, target)) {
+        const auto found = lightest_replicas.find(replica.tablet->table_id());
+        if (found == lightest_replicas.end()) continue;
+        const SwappedReplica& returned = found->second;
+        replica.usage.add_usage(returned.usage, -1);
+        const double gain = potential_.compute_gain(*source, target, replica.usage, 0);
+        const Cost cost = make_usage_cost(gain, replica.new_peer_count + returned.new_peer_count);
+        if (gain > 0 && replica.usage.*resource_ > 0 && (!best || cost < best->cost))
+          best = {cost, replica.tablet, source, returned.tablet};
+      }
+    }
+    return best;
+  }
+
+  std::vector<SwappedReplica> list_swappable_replicas(const ServerLoad& source,
+                                                      const ServerLoad& target) const {
+    std::vector<SwappedReplica> replicas;
+    for (const auto [tablet_id, usage] : std::views::zip(source.tablet_ids, source.tablet_usages)) {
+      const pb::TabletRecord* tablet = find_movable_tablet_(tablet_id);
+      if (tablet == nullptr) continue;
+      const std::optional<ServerList> staying = rules_.find_staying_voters(*tablet, source, target);
+      if (staying && !rules_.exceeds_peer_limit(target, *staying) &&
+          target.has_capacity(load_.get_tablet_view(*tablet), CopyPurpose::kBalance)) {
+        replicas.push_back({tablet, usage, count_new_peers(target, *staying)});
+      }
+    }
+    return replicas;
+  }
+
+  static Cost make_usage_cost(double gain, int new_peer_count) {
+    return {false, 0, false, false, 0, -gain / (1 + 4 * new_peer_count)};
+  }
+
   /// Returns false if the racks and links let no replica of `source` move to `target`.
   bool update_best_candidate(ServerLoad& source, const ServerLoad& target,
                              std::optional<Candidate>& best) {
@@ -187,19 +249,16 @@ class ReplicaBalancer {
       const bool is_useful = gain > 0 && (resource_ == nullptr || usage.*resource_ > 0);
       if (!is_useful && has_allowed_move) continue;
       const pb::TabletRecord* tablet = find_movable_tablet_(tablet_id);
-      if (tablet == nullptr || find_member(tablet->membership(), target.server_id)) continue;
-      const ServerList staying = exclude_server(load_.list_voters(tablet->membership()), source);
-      if (count_domain_conflicts(target, staying) > count_domain_conflicts(source, staying) ||
-          count_broken_links(target, staying) > 0) {
-        continue;
-      }
+      if (tablet == nullptr) continue;
+      const std::optional<ServerList> staying = rules_.find_staying_voters(*tablet, source, target);
+      if (!staying) continue;
       has_allowed_move = true;
       if (!is_useful ||
           !target.has_capacity(load_.get_tablet_view(*tablet), CopyPurpose::kBalance)) {
         continue;
       }
       const std::optional<Cost> cost =
-          compute_cost({tablet->table_id()}, source, target, staying, gain);
+          compute_cost({tablet->table_id()}, source, target, *staying, gain);
       if (cost && (!best || *cost < best->cost)) best = {*cost, tablet, &source};
     }
     return has_allowed_move;
@@ -209,46 +268,22 @@ class ReplicaBalancer {
   std::optional<Cost> compute_cost(TableId table_id, const ServerLoad& source,
                                    const ServerLoad& target, const ServerList& staying,
                                    double gain) {
-    const int source_count = source.get_table_counts(table_id).replica_count;
-    const int target_count = target.get_table_counts(table_id).replica_count;
-    const int table_skew = source_count - target_count;
-    if (table_skew <= 0) {
-      const double mean_count = get_mean_replica_count(table_id);
-      // A full disk is worse than a slower scan.
-      const bool may_leave = compute_disk_pressure(source) > 0 ||
-                             source_count > std::floor((1 - kTableSpreadTolerance) * mean_count);
-      if (!may_leave || target_count >= get_max_table_replica_count(mean_count)) {
-        return std::nullopt;
-      }
-    }
+    if (rules_.concentrates_table(table_id, source, target)) return std::nullopt;
+    const int table_skew = source.get_table_counts(table_id).replica_count -
+                           target.get_table_counts(table_id).replica_count;
     // An added server is filled even if every other one has reached the limit.
     const bool is_filling_target =
         resource_ == nullptr && target.total.replica_count < 0.8 * source.total.replica_count;
-    if (!is_filling_target && exceeds_peer_limit(target, staying)) return std::nullopt;
+    if (!is_filling_target && rules_.exceeds_peer_limit(target, staying)) return std::nullopt;
     const int new_peer_count = count_new_peers(target, staying);
     if (resource_ == nullptr) {
-      return Cost(table_skew <= 1, new_peer_count, !target.peer_ids.contains(source.server_id),
-                  -table_skew, -gain);
+      // A server that replaces a lost one thus collects the replicas that the repair has scattered.
+      const bool is_light_link = kLightLinkDivisor * weights_.sum_weights(source, staying) <=
+                                 std::ssize(staying) * source.total.replica_count;
+      return Cost(table_skew <= 1, new_peer_count, !is_light_link,
+                  !target.peer_ids.contains(source.server_id), -table_skew, -gain);
     }
-    return Cost(false, 0, false, 0, -gain / (1 + 4 * new_peer_count));
-  }
-
-  bool exceeds_peer_limit(const ServerLoad& target, const ServerList& staying) const {
-    const size_t max_peer_count = options_.copyset_width + kMaxExtraPeerCount;
-    size_t target_peer_count = target.peer_ids.size();
-    return std::ranges::any_of(staying, [&](const ServerLoad* peer) {
-      return !target.peer_ids.contains(peer->server_id) &&
-             (peer->peer_ids.size() >= max_peer_count || ++target_peer_count > max_peer_count);
-    });
-  }
-
-  double get_mean_replica_count(TableId table_id) {
-    const auto [entry, is_new] = mean_replica_counts_.try_emplace(table_id);
-    if (!is_new) return entry->second;
-    for (const ServerLoad* server : assignable_servers_) {
-      entry->second += server->get_table_counts(table_id).replica_count;
-    }
-    return entry->second /= static_cast<double>(assignable_servers_.size());
+    return make_usage_cost(gain, new_peer_count);
   }
 
   ClusterLoad& load_;
@@ -257,8 +292,8 @@ class ReplicaBalancer {
   const BalancePotential& potential_;
   double ResourceUsage::* const resource_;
   const Distribution distribution_;
-  const std::vector<ServerLoad*> assignable_servers_;
-  absl::flat_hash_map<TableId, double> mean_replica_counts_;
+  MoveRules rules_;
+  LinkWeights weights_{find_movable_tablet_};
   /// Pairs of a source and a target rack between which a search found nothing.
   std::set<std::pair<uint32_t, uint32_t>> blocked_racks_;
   /// The servers for which a search found no move.
@@ -361,10 +396,6 @@ void plan_replica_moves(ClusterLoad& load, const MovableTabletFinder& find_movab
     while (move_count < kMaxMovesPerPass && balancer.plan_move(moves)) ++move_count;
     if (move_count > 0) return;
   }
-}
-
-int get_max_table_replica_count(double mean_count) {
-  return static_cast<int>(std::ceil((1 + kTableSpreadTolerance) * mean_count));
 }
 
 void plan_leader_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,

@@ -23,6 +23,8 @@ struct PlannedMoves {
   std::map<TabletId, ReplicaMove> replicas;
   /// New preferred leaders.
   std::map<TabletId, ServerId> leaders;
+  /// When a pass last planned a replica move other than a consolidation.
+  MonotonicTime disturbance_time;
 };
 
 /// Adds the move of `tablet` from `source` to `target` to `moves`, and updates `load`.
@@ -36,9 +38,6 @@ using MovableTabletFinder = std::function<const pb::TabletRecord*(TabletId)>;
 /// spread. Prefers moves that keep the copysets narrow.
 void plan_replica_moves(ClusterLoad& load, const MovableTabletFinder& find_movable_tablet,
                         const MasterOptions& options, PlannedMoves& moves);
-
-/// No balancing move gives a server more replicas of a table that has `mean_count` per server.
-int get_max_table_replica_count(double mean_count);
 
 /// Adds to `moves` and updates `load`. Evens out the leaders of each of the ascending
 /// `spread_table_ids` first, and keeps them even.

@@ -180,6 +180,22 @@ TEST(Balancer, frees_a_nearly_full_disk_and_ignores_the_size_of_the_others) {
   }
 }
 
+TEST(Balancer, evens_out_a_small_uneven_table_by_swaps_within_minutes) {
+  ClusterModel model;
+  model.add_servers(6);
+  model.create_table(12, 1);
+  ASSERT_TRUE(model.run_until_idle());
+  ClusterLoad load = model.compute_load();
+  for (const ServerLoad& server : load.get_servers()) {
+    const bool is_large = &server - load.get_servers().data() < 3;
+    for (const TabletId tablet_id : server.tablet_ids)
+      model.set_usage(tablet_id, {.disk_bytes = (is_large ? 6 : 0.06) * kMib});
+  }
+  for (int pass = 0; pass < 300; ++pass) model.run_pass();
+  EXPECT_LE(measure_imbalance(model, &ResourceUsage::disk_bytes).max, 1.01);
+  EXPECT_EQ(model.get_copy_count(), 6);
+}
+
 TEST(Balancer, does_not_pass_around_a_tablet_that_exceeds_the_mean_of_the_servers) {
   ClusterModel model(kUnsmoothedOptions);
   model.add_servers(10);

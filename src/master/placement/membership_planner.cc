@@ -5,11 +5,16 @@
 
 #include "master/placement/failure_domains.h"
 #include "master/placement/membership_steps.h"
+#include "master/placement/peer_consolidation.h"
 #include "master/placement/placement.h"
 #include "master/placement/table_spread.h"
 
 namespace nyala {
 namespace {
+
+/// Consolidation waits for 10 minutes without other moves, since a lost server's successor restores
+/// the copysets with fewer copies.
+constexpr int kConsolidationDelayFactor = 120;
 
 pb::ChangeMembership make_leader_change(ServerId server_id) {
   pb::ChangeMembership change;
@@ -202,8 +207,12 @@ size_t MembershipPlanner::count_healthy_replicas(const pb::TabletRecord& tablet,
 }
 
 bool MembershipPlanner::plan_required_moves() {
+  const size_t move_count = moves_.replicas.size();
   plan_repairs();
-  return plan_domain_moves(load_, movable_tablets_, options_.max_copies_per_server, moves_);
+  const bool has_domain_move =
+      plan_domain_moves(load_, movable_tablets_, options_.max_copies_per_server, moves_);
+  if (moves_.replicas.size() > move_count) moves_.disturbance_time = view_.get_time();
+  return has_domain_move;
 }
 
 void MembershipPlanner::plan_balancing_moves(const TabletSelection& selection) {
@@ -214,6 +223,7 @@ void MembershipPlanner::plan_balancing_moves(const TabletSelection& selection) {
     return is_movable ? find_tablet(tablet_id) : nullptr;
   };
   const std::vector<TableId> table_ids = list_spread_tables(catalog_);
+  const size_t move_count = moves_.replicas.size();
   size_t spread_count = 0;
   for (const TableId table_id : table_ids) {
     if (spread_count < kMaxMovesPerPass)
@@ -221,6 +231,14 @@ void MembershipPlanner::plan_balancing_moves(const TabletSelection& selection) {
   }
   if (spread_count == 0) plan_replica_moves(load_, find_movable_tablet, options_, moves_);
   if (moves_.replicas.empty()) plan_leader_moves(load_, find_movable_tablet, table_ids, moves_);
+  if (moves_.replicas.size() > move_count) moves_.disturbance_time = view_.get_time();
+  const Duration quiet_duration =
+      std::min(view_.get_stable_duration(), view_.get_time() - moves_.disturbance_time);
+  // Unfinished moves hide the weights of their links.
+  if (moves_.replicas.empty() && moves_.leaders.empty() &&
+      quiet_duration >= kConsolidationDelayFactor * options_.balance_delay) {
+    plan_consolidation_moves(load_, find_movable_tablet, options_, moves_);
+  }
 }
 
 void MembershipPlanner::plan_repairs() {

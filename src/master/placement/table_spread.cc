@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "master/placement/balance_potential.h"
+#include "master/placement/move_rules.h"
 
 namespace nyala {
 namespace {
