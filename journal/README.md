@@ -43,6 +43,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Where a failover spends its time](design/failover-stalls.md)
 - [One fence record, and the life of the timestamp tablet](design/fence-record.md)
 - [Timestamp fetches beside a slow voter](design/fetch-latency.md)
+- [Few peers, and few packets between them](design/few-peers.md)
 - [When tablets flush](design/flush-scheduling.md)
 - [What a server does without disk space](design/full-disks.md)
 - [One catalog on every gateway](design/gateway-fence.md)
@@ -106,6 +107,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Scans that share a saturated disk](design/read-limiter.md)
 - [Queries under CPU overload](design/read-overload.md)
 - [PostgreSQL's locks on the other gateways](design/remote-locks.md)
+- [Repair beside other delays, and a server's return](design/repair-and-return.md)
 - [Late copies and repeated deletions from Kafka](design/repeated-deletions.md)
 - [A resource error is not corruption](design/resource-errors.md)
 - [Resource groups](design/resource-groups.md)
@@ -175,6 +177,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [What the timestamp tablet costs](results/cost-of-the-timestamps.md)
 - [Where the time goes at full size (0.6.0, 95cee1be)](results/full-size-of-0.6.0.md)
 - [The main job at full size, with fast leader placement](results/full-size-with-brownouts.md)
+- [The main job at full size, with snapshots below the writes in flight](results/full-size-with-deferred-issue.md)
 - [The main job at full size, with takeovers and client views](results/full-size-with-views.md)
 - [Generated comparisons for the kinds of bug that 0.5.0 had](results/generated-comparisons.md)
 - [Histories with splits, indexes and several disks](results/histories-with-splits-and-indexes.md)

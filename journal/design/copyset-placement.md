@@ -40,7 +40,7 @@ load per server. The widths alternated, 20 s each, on version 0.1.0. The repair 
 | 10 | 6.56, 6.40, 6.71 | 13,500 | 12, 16, 13 | 28, 39, 21 | 10 | 51, 55 and 60 s |
 | 14 (all others) | 6.57, 6.59, 6.58 | 16,400 | 12, 14, 12 | 22, 63, 21 | | Not measured |
 
-Width 10 was chosen: it costs 5% more CPU than 4 and no measurable latency, and repairs 1.7 times as fast.
+[The default is now 4](few-peers.md). At first, width 10 was chosen: it costs 5% more CPU than 4 and no measurable latency, and repairs 1.7 times as fast.
 
 **Wrong guesses.**
 

@@ -99,6 +99,8 @@ class HostContext {
   /// The host is shutting down, and its replicas no longer campaign.
   bool is_resigning = false;
   bool is_storage_full = false;
+  /// The spill files have room for the entries of members that have been down for minutes.
+  bool has_spare_spill_space = true;
   /// The consecutive ticks at which nothing has kept this host from leading.
   uint64_t stable_tick_count = 0;
   /// The leaderships that this host may still give up in this tick because of its capacity.

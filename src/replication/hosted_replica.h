@@ -79,6 +79,7 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool is_referenced() const;
   /// True while it reads entries back from the WAL, or applies entries that are a second old.
   bool has_apply_backlog() const;
+  bool is_catching_up() const;
   bool has_leader() const { return static_cast<bool>(group_.get_leader_id()); }
   /// See ReplicaHost::find_voter_configuration.
   const Configuration* find_voter_configuration() const;
@@ -235,9 +236,9 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   bool has_apply_batch() const;
   void evict_entries();
   void track_catch_up(const RaftMessage& append);
-  bool is_catching_up() const;
   void report_status_change();
   LogIndex find_committed_index_before(WalPosition position) const;
+  bool retains_log_for_down_member() const;
   /// Returns the index after which other replicas need this one's entries.
   LogIndex get_anchored_index() const;
   /// Anchors the entries after `index` for some seconds, until a leader says what it needs.

@@ -22,6 +22,9 @@ constexpr uint64_t kCongestedWalFactor = 8;
 constexpr uint64_t kMaxPressureExemptionTicks = 60 * kTicksPerFailureTimeout;
 /// Leaderships return to a server only after it has been healthy for this long.
 constexpr uint64_t kStableTicksBeforeLeading = 2 * kTicksPerFailureTimeout;
+/// A server has missed more than a moment if a quarter of its replicas lag, and more than these,
+/// which may be the copies that it receives.
+constexpr size_t kMaxLaggingCount = 4;
 /// An answer of the masters counts for this long.
 constexpr uint64_t kMasterContactTicks = 3 * kTicksPerFailureTimeout / 2;
 /// After an election among the masters, the servers find the leader within this time of each other.
@@ -558,8 +561,13 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
 
   void update_stability() {
     const ServerHealth health = get_health();
+    const size_t lagging_count =
+        std::ranges::count_if(live_replicas_, &HostedReplica::is_catching_up);
+    const bool is_behind = lagging_count > std::max(kMaxLaggingCount, live_replicas_.size() / 4);
+    is_recovering_ |= is_behind;
+    if (is_recovering_) leader_balancer_.restart_return();
     const bool is_catching_up =
-        is_recovering_ && (write_pressure_percent_ > 0 ||
+        is_recovering_ && (is_behind || write_pressure_percent_ > 0 ||
                            std::ranges::any_of(live_replicas_, &HostedReplica::has_apply_backlog));
     const bool is_stable = !health.is_disk_hung && !health.is_disk_full && !health.is_congested &&
                            !is_catching_up && !context_->is_isolated_from_masters &&
@@ -592,8 +600,9 @@ class ReplicaHostImpl final : public ReplicaHost, private PeerTransport::Handler
   TabletId lost_write_horizon_;
   uint8_t write_pressure_percent_ = 0;
   size_t unresponsive_tick_count_ = 0;
-  /// From a restart until the backlog is applied. Meanwhile the host asks for no leadership, and
-  /// its write pressure is no reason for its peers to slow their writers.
+  /// From a restart or an outage until the backlog is applied. Meanwhile the host asks for no
+  /// leadership, and after a restart its write pressure is no reason for its peers to slow their
+  /// writers.
   bool is_recovering_ = false;
   prometheus::Gauge& copy_rate_;
   prometheus::Gauge& failed_replicas_;

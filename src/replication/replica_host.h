@@ -245,6 +245,9 @@ struct ReplicaHostOptions {
   std::function<void(TabletId)> on_status_change;
   /// Runs when a copy of a replica of this server has failed verification. May be null.
   std::function<void(TabletId)> on_damaged_copy;
+  /// Returns true while the server loads the pages that its replicas would need as leaders. May be
+  /// null.
+  std::function<bool()> is_warming_cache;
   /// Gets each new durable position, before any message depends on it. May be null.
   std::function<void(WalPosition)> on_wal_write;
   /// The same for each clock upper bound that is written outside the WAL. May be null.

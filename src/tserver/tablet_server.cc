@@ -138,6 +138,9 @@ class TabletServer final : public Server, public TabletService {
         std::min<uint64_t>(replication.wal_target_bytes, 2 * max_unflushed_bytes);
     replication.max_entry_timestamp_lag = kMaxEntryTimestampLag;
     replication.on_damaged_copy = std::bind_front(&Scrubber::prioritize_tablet, &scrubber_);
+    replication.is_warming_cache = [this] {
+      return read_service_ && read_service_->get_warmer().has_running_job();
+    };
     local_address_ = options.get_advertised_address();
     master_addresses_ = options.master_addresses;
     data_directory_ = options.data_directory;

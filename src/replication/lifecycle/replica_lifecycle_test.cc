@@ -128,6 +128,28 @@ TEST(LogTrimming, a_follower_that_was_briefly_down_catches_up_from_the_log) {
   EXPECT_EQ(cluster.get_host(1).factory->installed_checkpoint_count, 0);
 }
 
+TEST(LogTrimming, a_follower_of_a_large_tablet_catches_up_from_any_leaders_log_after_minutes) {
+  for (const uint64_t disk_bytes : {100 << 10, 100 << 20}) {
+    SmallLogHosts cluster;
+    for (size_t index = 0; index < 3; ++index) {
+      static_cast<ListStateMachine&>(
+          cluster.get_host(index).find_replica(kTabletId)->get_state_machine())
+          .disk_bytes = disk_bytes;
+    }
+    cluster.get_host(1).machine->kill_process();
+    for (size_t minute = 0; minute < 10; ++minute) {
+      cluster.write_values(kTabletId, 50);
+      cluster.get_simulation().run_for(1min);
+    }
+    cluster.get_host(0).host->resign_leaderships(1s, [] {});
+    cluster.write_values(kTabletId, 50);
+    ASSERT_EQ(cluster.find_leader(kTabletId), &cluster.get_host(2));
+    check_ok(cluster.start_host(cluster.get_host(1)));
+    EXPECT_TRUE(cluster.wait_for_convergence());
+    EXPECT_EQ(cluster.get_host(1).factory->installed_checkpoint_count, disk_bytes < 1 << 20);
+  }
+}
+
 TEST(LogTrimming, a_follower_behind_the_trimmed_log_copies) {
   SmallLogHosts cluster;
   cluster.get_host(1).machine->kill_process();

@@ -10,6 +10,10 @@ namespace {
 
 /// A leader keeps its log for a member that is down for this long, so that a restart needs no copy.
 constexpr size_t kMaxAnchoredDownTicks = 30 * kTicksPerFailureTimeout;
+/// Every voter keeps it for this long, while the missed entries cost less than a copy.
+constexpr size_t kMaxAwaitedDownTicks = 30 * 60 * kTicksPerFailureTimeout;
+/// Reading, sending, logging and applying a small entry takes about as long as copying this much.
+constexpr uint64_t kCopiedBytesPerEntry = 1 << 10;
 
 constexpr uint64_t kLogRetentionTicks = 10 * kTicksPerFailureTimeout;
 constexpr Duration kCheckpointFlushTimeout = kCopyCallTimeout / 2;
@@ -22,12 +26,26 @@ void HostedReplica::retain_log(LogIndex index) {
   retention_end_tick_ = context_.tick_count + kLogRetentionTicks;
 }
 
+// Any voter may lead when the member returns, and only a leader knows which entries it has.
+bool HostedReplica::retains_log_for_down_member() const {
+  const auto may_return = [this](const Member& member) {
+    const size_t down_tick_count = context_.transport->get_down_tick_count(member.server_id);
+    return down_tick_count != 0 && down_tick_count <= kMaxAwaitedDownTicks;
+  };
+  const RaftLog& log = group_.get_log();
+  return is_running() && context_.has_spare_spill_space &&
+         std::ranges::any_of(group_.get_configuration().members, may_return) &&
+         (log.get_last_index() - log.get_base().index) * kCopiedBytesPerEntry <
+             phase_.find_runtime()->state_machine->get_disk_bytes();
+}
+
 LogIndex HostedReplica::get_anchored_index() const {
   LogIndex index = group_.get_log().get_last_index();
   if (context_.tick_count < retention_end_tick_) index = std::min(index, retained_index_);
-  if (!is_leader()) return index;
+  if (!is_leader()) return retains_log_for_down_member() ? LogIndex{} : index;
   for (const Progress& progress : group_.get_progress()) {
-    if (context_.transport->get_down_tick_count(progress.server_id) <= kMaxAnchoredDownTicks) {
+    const size_t down_tick_count = context_.transport->get_down_tick_count(progress.server_id);
+    if (down_tick_count <= kMaxAnchoredDownTicks || retains_log_for_down_member()) {
       index = std::min(index, progress.match_index);
     }
   }

@@ -65,6 +65,9 @@ bool LogTrimmer::is_trimming_due() const {
 }
 
 void LogTrimmer::handle_tick() {
+  // The other half is for the members that catch up or are being copied.
+  context_.has_spare_spill_space =
+      2 * get_spill_bytes() < kMaxAnchoredSpillOverTarget * context_.options.wal_target_bytes;
   flush_credit_ = std::min(flush_credit_, kFlushRoundTicks) + replicas_.size();
   trim_log();
 }

@@ -182,14 +182,20 @@ TEST(FailureDetection, idle_duration_elects_successors_after_the_failure_timeout
   }
 }
 
-TEST(FailureDetection, leadership_returns_in_one_batch_after_a_restart) {
-  BalancedHosts cluster;
+TEST(FailureDetection, leaderships_return_in_growing_steps_after_a_restart_once_the_cache_is_warm) {
+  bool is_warming_cache = true;
+  BalancedHosts cluster({}, {.is_warming_cache = [&] { return is_warming_cache; }});
   cluster.get_host(0).machine->cut_power();
   cluster.write_all_groups();
   check_ok(cluster.start_host(cluster.get_host(0)));
   ASSERT_FALSE(cluster.wait_until([&] { return cluster.count_leaderships(0) > 0; }, 1750ms));
   ASSERT_TRUE(cluster.wait_until([&] { return cluster.count_leaderships(0) > 0; }));
-  cluster.get_simulation().run_for(100ms);
+  cluster.get_simulation().run_for(10s);
+  EXPECT_EQ(cluster.count_leaderships(0), 1);
+  is_warming_cache = false;
+  cluster.get_simulation().run_for(500ms);
+  EXPECT_EQ(cluster.count_leaderships(0), 5);
+  cluster.get_simulation().run_for(1s);
   EXPECT_TRUE(cluster.is_balanced());
 }
 

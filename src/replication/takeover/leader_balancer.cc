@@ -14,6 +14,12 @@ constexpr size_t kMaxRequestsPerTick = 64;
 /// Most of an excess leaves sooner, for the voters that precede this server anyway.
 constexpr uint64_t kMinExcessTicks = 2 * kTicksPerFailureTimeout;
 
+/// Each step of a return has this many times the leaderships of the previous one.
+constexpr size_t kReturnStepFactor = 4;
+constexpr uint64_t kTicksPerReturnStep = kTicksPerFailureTimeout;
+/// A cache that is too small for its pages never becomes warm.
+constexpr uint64_t kMaxWarmingTicks = 30 * kTicksPerFailureTimeout;
+
 double compute_share(ServerId server_id, std::span<HostedReplica* const> replicas) {
   double even_share = 0;
   double preferred_count = 0;
@@ -28,6 +34,18 @@ double compute_share(ServerId server_id, std::span<HostedReplica* const> replica
 
 }  // namespace
 
+void LeaderBalancer::advance_return() {
+  const auto& is_warming_cache = context_.options.is_warming_cache;
+  if (++return_->step_tick_count < kTicksPerReturnStep ||
+      (is_warming_cache && is_warming_cache() &&
+       ++return_->warming_tick_count < kMaxWarmingTicks)) {
+    return;
+  }
+  return_->step_tick_count = 0;
+  return_->request_count = return_->step_size *= kReturnStepFactor;
+  if (return_->step_size >= kMaxRequestsPerTick) return_.reset();
+}
+
 void LeaderBalancer::handle_tick(std::span<HostedReplica* const> replicas, bool may_request) {
   const PeerTransport& transport = *context_.transport;
   const double share = compute_share(context_.options.server_id, replicas);
@@ -35,13 +53,18 @@ void LeaderBalancer::handle_tick(std::span<HostedReplica* const> replicas, bool 
   const size_t reserve_capacity =
       transport.is_saturated() ? capacity : std::lround(kReserveCapacityPerShare * share) + 1;
   const size_t leader_count = std::ranges::count_if(replicas, &HostedReplica::is_leader);
+  const size_t max_request_count = return_ ? return_->request_count : kMaxRequestsPerTick;
   size_t request_count = 0;
   for (HostedReplica* replica : replicas) {
-    if (!may_request || request_count == kMaxRequestsPerTick) break;
+    if (!may_request || request_count == max_request_count) break;
     const bool has_slower_leader = replica->has_slow_leader();
     if (!has_slower_leader && transport.has_recent_delay()) continue;
     request_count += replica->request_leadership(leader_count + request_count <
                                                  (has_slower_leader ? reserve_capacity : capacity));
+  }
+  if (return_ && may_request) {
+    return_->request_count -= request_count;
+    advance_return();
   }
   excess_tick_count_ = leader_count > capacity ? excess_tick_count_ + 1 : 0;
   load_ = leader_count < capacity ? LeaderLoad::kNormal : LeaderLoad::kFull;

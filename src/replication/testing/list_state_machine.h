@@ -50,6 +50,7 @@ class ListStateMachine final : public StateMachine {
   Term get_restored_term() const override {
     return entries_.empty() ? Term{} : entries_.back().term;
   }
+  uint64_t get_disk_bytes() const override { return disk_bytes; }
   void request_flush() override;
   void create_checkpoint(std::move_only_function<void(Result<Checkpoint>)> on_done) override;
   void handle_leadership_change(bool is_leader) override;
@@ -57,6 +58,9 @@ class ListStateMachine final : public StateMachine {
 
   const std::vector<AppliedEntry>& get_entries() const { return entries_; }
   bool is_leader() const { return is_leader_; }
+
+  /// What it claims to have stored.
+  uint64_t disk_bytes = 0;
 
  private:
   /// Runs `task` after a trip through the executor, which stop_replica waits for.

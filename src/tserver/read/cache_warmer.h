@@ -29,6 +29,7 @@ class CacheWarmer {
   void observe_scans(const ScanRequest& request, std::span<const SharedBytes> plans);
   /// About once a second, reads the same columns of the followers' latest changes.
   void observe_changes(const ReadChangesRequest& request);
+  bool has_running_job() const { return scan_lifetime_ || warm_up_lifetime_; }
 
  private:
   using JobFactory = std::move_only_function<std::shared_ptr<ReadJob>(ReadInput)>;

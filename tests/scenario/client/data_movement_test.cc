@@ -140,6 +140,21 @@ TEST_F(DataMovementTest, leaderships_return_together_to_a_server_that_was_slow) 
   EXPECT_EQ(count_leaders(), 32);
 }
 
+TEST_F(DataMovementTest, the_return_of_a_rack_raises_p99_by_at_most_a_half) {
+  cluster_options_.rack_count = 3;
+  start_servers(6);
+  auto& nodes = cluster_->get_tservers();
+  // Two racks must have the capacity for all scans.
+  for (SimulatedNode& node : nodes) node.get_machine().set_scan_task_time(kScanTaskTime / 4, 1);
+  const Latencies normal = run_traffic(5s);
+  for (const size_t index : {0, 3}) nodes[index].get_machine().kill_process();
+  run_traffic(3s);
+  for (const size_t index : {0, 3}) check_ok(nodes[index].start_server());
+  check_p99_ratio(run_traffic(8s), normal, 1.5);
+  for (const SimulatedNode& node : nodes) EXPECT_EQ(node.get_metric("nyala_tablet_leaders"), 4);
+  check_counts();
+}
+
 TEST_F(DataMovementTest, the_loss_of_a_rack_delays_no_request_by_3_s) {
   cluster_options_.master_count = cluster_options_.rack_count = 3;
   start_servers(9);
