@@ -73,6 +73,17 @@ std::vector<RunSlice> TaskOutput::list_resident_slices(PartitionRange partitions
   return slices;
 }
 
+Result<std::string> TaskOutput::read_spilled_run(const StoredRun& stored,
+                                                 PartitionRange partitions) const {
+  ASSIGN_OR_RETURN(std::string encoded, file_->read_bytes(stored.offset, stored.size_bytes));
+  if (partitions.first <= stored.partitions.first && stored.partitions.end <= partitions.end)
+    return encoded;
+  // The other partitions would cost the reader's link and memory.
+  ASSIGN_OR_RETURN(RunPointer run, decode_run(encoded));
+  return encode_run({std::move(run), std::max(partitions.first, stored.partitions.first),
+                     std::min(partitions.end, stored.partitions.end)});
+}
+
 Result<FetchOutputResponse> TaskOutput::read_runs(PartitionRange partitions,
                                                   uint64_t first_run_index,
                                                   bool skips_resident_runs) const {
@@ -92,7 +103,7 @@ Result<FetchOutputResponse> TaskOutput::read_runs(PartitionRange partitions,
     }
     ASSIGN_OR_RETURN(std::string encoded,
                      stored.run ? encode_run({stored.run, partitions.first, partitions.end})
-                                : file_->read_bytes(stored.offset, stored.size_bytes));
+                                : read_spilled_run(stored, partitions));
     response_bytes += response.runs.emplace_back(std::move(encoded)).get_size();
   }
   return response;

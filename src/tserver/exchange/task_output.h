@@ -55,6 +55,8 @@ class TaskOutput {
   };
 
   void add_resident_bytes(size_t size_bytes);
+  /// Returns the encoding of only those rows of `stored` that are in `partitions`.
+  Result<std::string> read_spilled_run(const StoredRun& stored, PartitionRange partitions) const;
 
   /// It has no reservation, and runs no step.
   Permit permit_;
