@@ -55,3 +55,25 @@ Single servers lost up to 62% of their CPU time. Each row is one run, with one c
 
 **Wrong guess.** That delays alone could set the window. On these machines 5 to 10% of the intervals have an excessive round trip without any heavy work, so the window often sat at 128 KiB, and each stage waits for its slowest server.
 But a window can add no more delay than its size over the link's rate. So its floor is now what the link has carried in two unloaded round trips, and one slight excess cuts nothing.
+
+## Loads through the log
+
+A load's entries are pushed, by the client and then by the leader, so the leader paces both by when it proposes them. In the simulator, four servers on links of 100 MB/s got 40 MB beside small writes of 3 to 10 ms. Each row is one seed.
+
+| Change | Small write: median; slowest, ms | The load, s |
+|---|---|---|
+| None | 49; 176 | 0.74 |
+| Bulk requests wait for the send window, and others pass them | 95; 285 | 0.89 |
+| Only requests of 128 KiB instead of 4 MiB | 38; 137 | 0.71 |
+| **Both** | 13; 112 | 0.61 |
+
+**Wrong guesses.**
+
+- That the window alone would do. The client merged its entries into requests of megabytes, so each response released a burst into the server's link.
+- That a write below 32 KiB is small. A writer whose sizes vary around that then slowed itself, and an overload scenario timed out. Writes activate the governor only below 8 KiB.
+- That small WAL writes show light work. Leases and the commands of a load by files make those too.
+
+## Spilled outputs
+
+A spilled run is stored in extents of 8 of the 256 partitions, and a fetch returned whole extents. With 60 tasks of about 4.3 partitions, that is 2.6 times the bytes on the links and in the tasks' memory, by arithmetic.
+The sender now drops the other partitions. The 24 machines had ranges of 11 partitions or fewer, and this change came after their runs.

@@ -41,6 +41,7 @@ HeavyWorkGovernor::HeavyWorkGovernor(EventLoop& loop, size_t thread_count)
       receive_window_(loop),
       monitors_{DelayMonitor(DelayMonitor::Statistic::kUpperQuartile),
                 DelayMonitor(DelayMonitor::Statistic::kMean),
+                DelayMonitor(DelayMonitor::Statistic::kMean),
                 DelayMonitor(DelayMonitor::Statistic::kMean)},
       budgets_{AdaptiveBudget({kMinThreadShare * thread_count_, thread_count_ / 2, thread_count_}),
                AdaptiveBudget({kMinWindowBytes, kInitialWindowBytes, kMaxWindowBytes})} {}
@@ -57,9 +58,13 @@ void HeavyWorkGovernor::export_metrics(MetricRegistry& registry) {
   metrics_ = {
       .signals = {get_signal_metrics("round_trip", "Raft round trips"),
                   get_signal_metrics("wal_write", "WAL writes"),
-                  get_signal_metrics("queue_wait", "light reads that wait for a thread")},
+                  get_signal_metrics("queue_wait", "light reads that wait for a thread"),
+                  get_signal_metrics("apply", "applies of small writes on the executor")},
       .active_seconds = &get_counter(registry, "nyala_governor_active_seconds_total",
                                      "Time in which heavy work had budgets"),
+      .loop_lag_seconds =
+          &get_counter(registry, "nyala_governor_loop_lag_seconds_total",
+                       "The part of that time by which the event loop has run a 50 ms timer late"),
       .step_seconds = &get_counter(registry, "nyala_governor_step_seconds_total",
                                    "Time for which heavy steps have occupied threads meanwhile"),
       .thread_budget = &get_gauge(registry, "nyala_governor_threads",
@@ -150,6 +155,7 @@ void HeavyWorkGovernor::update_budgets(Duration elapsed_time) {
   }
   if (!metrics_) return;
   metrics_->active_seconds->Increment(seconds);
+  metrics_->loop_lag_seconds->Increment(seconds - convert_to_seconds(kInterval));
   metrics_->step_seconds->Increment(step_seconds);
 }
 

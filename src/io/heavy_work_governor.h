@@ -21,6 +21,8 @@ enum class DelaySignal : uint8_t {
   kWalWrite,
   /// Of a light read, for a thread and for memory.
   kQueueWait,
+  /// Of small writes that the event loop cannot apply itself. It includes their file reads.
+  kApply,
 };
 
 /// While light requests are frequent, heavy work has two budgets: the threads that run its steps,
@@ -54,7 +56,7 @@ class HeavyWorkGovernor {
   TransferWindow& get_receive_window() { return receive_window_; }
 
  private:
-  static constexpr size_t kSignalCount = 3;
+  static constexpr size_t kSignalCount = 4;
   enum Resource : uint8_t { kThreads, kNetwork, kResourceCount };
 
   struct SignalMetrics {
@@ -64,6 +66,7 @@ class HeavyWorkGovernor {
   struct Metrics {
     std::array<SignalMetrics, kSignalCount> signals;
     prometheus::Counter* active_seconds = nullptr;
+    prometheus::Counter* loop_lag_seconds = nullptr;
     prometheus::Counter* step_seconds = nullptr;
     prometheus::Gauge* thread_budget = nullptr;
     prometheus::Gauge* window_bytes = nullptr;

@@ -5,6 +5,7 @@
 #include "tablet/closed_rejection.h"
 
 #include "common/check.h"
+#include "io/heavy_work_governor.h"
 #include "io/resource_errors.h"
 
 namespace nyala {
@@ -17,8 +18,6 @@ constexpr size_t kMaxLeaderInlineBytes = 8 << 10;
 /// Bounds the time until the first entry of an executor task is acknowledged. A task also ends with
 /// the store's slice, which bounds the memory that it consumes.
 constexpr size_t kMaxTaskBytes = 256 << 10;
-/// An entry from this size on is part of a load.
-constexpr size_t kMinBulkEntryBytes = 32 << 10;
 /// A tablet that discards writes cannot flush, so it keeps its buffers for at most this long.
 constexpr Duration kDiscardTimeout = std::chrono::seconds(10);
 constexpr Duration kChunkWriteDelay = std::chrono::milliseconds(200);
@@ -37,6 +36,10 @@ bool is_small_batch(std::span<const LogEntry> entries, size_t max_bytes) {
     if (cost > max_bytes) return false;
   }
   return true;
+}
+
+bool has_small_write(const LogEntry& entry) {
+  return entry.kind == EntryKind::kCommand && is_small_write(entry.payload.get_view());
 }
 
 bool needs_resolution(const StateSummary& summary) {
@@ -374,6 +377,8 @@ void Tablet::set_delivery_suspended(bool is_suspended) {
 void Tablet::apply_entries(std::span<const LogEntry> entries) {
   if (!is_active()) return;
   for (const LogEntry& entry : entries) applied_bytes_ += entry.payload.get_view().size();
+  if (std::ranges::any_of(entries, has_small_write))
+    environment_.get_governor().record_light_request();
   const size_t max_inline_bytes = proposals_.empty() ? kMaxInlineBytes : kMaxLeaderInlineBytes;
   if (!is_writer_busy_ && !has_waiting_entries() && !has_long_work_ &&
       is_small_batch(entries, max_inline_bytes) && admit_slice() &&
@@ -447,8 +452,13 @@ void Tablet::submit_queued_entries() {
         RETURN_IF_ERROR(state_.run_background_work(batch.deferred_results));
         return batch;
       },
-      [this, reserved_bytes](Result<AppliedBatch> batch) {
+      [this, reserved_bytes, is_light = !has_bulk_entry && !has_long_work_,
+       start_time = environment_.get_loop().get_monotonic_time()](Result<AppliedBatch> batch) {
         is_writer_busy_ = false;
+        if (is_light) {
+          environment_.get_governor().record_delay(
+              DelaySignal::kApply, environment_.get_loop().get_monotonic_time() - start_time);
+        }
         if (!batch) report_failure(batch.error());
         if (is_active()) {
           const size_t applied_count = batch->results.size();

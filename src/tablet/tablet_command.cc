@@ -9,6 +9,7 @@ namespace {
 
 /// The first byte of a compressed payload, which wraps another one.
 constexpr char kCompressedKind = 64;
+constexpr char kWriteKind = 0;
 constexpr char kTransactionKind = 4;
 static_assert(std::is_same_v<std::variant_alternative_t<kTransactionKind, TabletCommand>,
                              TransactionCommand>);
@@ -147,6 +148,12 @@ SharedBytes compress_payload(std::string_view payload) {
 size_t get_uncompressed_size(std::string_view payload) {
   return payload.starts_with(kCompressedKind) ? ByteReader(payload.substr(1)).read_varint()
                                               : payload.size();
+}
+
+bool is_small_write(std::string_view payload) {
+  // The gap keeps a writer whose sizes vary from having both small and bulk entries.
+  return (payload.starts_with(kWriteKind) || payload.starts_with(kTransactionKind)) &&
+         payload.size() < kMinBulkEntryBytes / 4;
 }
 
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch) {

@@ -90,12 +90,17 @@ using TabletCommand =
 /// At most this many bytes precede the operations of an encoded WriteCommand.
 inline constexpr size_t kMaxWriteHeaderBytes = 72;
 
+/// An entry from this size on is part of a load.
+inline constexpr size_t kMinBulkEntryBytes = 32 << 10;
+
 void append_command(std::string& output, const TabletCommand& command);
 SharedBytes encode_command(const TabletCommand& command);
 /// Returns a payload that decodes as `payload` does, and is smaller if compression helps.
 SharedBytes compress_payload(std::string_view payload);
 /// Returns the size of `payload` before compression.
 size_t get_uncompressed_size(std::string_view payload);
+/// True for a write or a transaction step that is far below kMinBulkEntryBytes.
+bool is_small_write(std::string_view payload);
 /// The result refers to `payload` or to `scratch`. Errors: kCorruption, kUnsupported.
 Result<TabletCommand> decode_command(std::string_view payload, std::string& scratch);
 /// Returns the header if `payload` is a transaction step without operations. Decompresses nothing.

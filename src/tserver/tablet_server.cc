@@ -114,8 +114,7 @@ class TabletServer final : public Server, public TabletService {
                    balance_memory();
                  },
              .request_split = [this] { return scheduler_.request_split(); },
-             .submit_bulk_apply =
-                 std::bind_front(&WorkScheduler::submit_bulk_write, &work_scheduler_)}),
+             .submit_bulk_apply = std::bind_front(&TabletServer::submit_bulk_apply, this)}),
         scheduler_(environment, *storage_, registry_, metrics_, options.maintenance),
         scrubber_(environment, registry_, metrics_, options.maintenance.scrub_interval) {
     environment.get_network().limit_memory(budget_.get_network_limits());
@@ -309,6 +308,14 @@ class TabletServer final : public Server, public TabletService {
   const std::vector<pb::OpenScans>& get_open_scans() const override { return open_scans_; }
 
  private:
+  /// A backlog of applies would delay the admission of small writes too.
+  void submit_bulk_apply(Task task) {
+    if (write_service_ && write_service_->is_apply_behind()) {
+      return environment_.get_executor().submit_task(TaskPriority::kWrite, std::move(task));
+    }
+    work_scheduler_.submit_bulk_write(std::move(task));
+  }
+
   void handle_unresolved_state(TabletId tablet_id) {
     resolver_->watch_tablet(tablet_id);
     const Tablet* tablet = registry_.find_tablet(tablet_id);

@@ -13,8 +13,6 @@ namespace {
 
 /// A batch of this size amortizes its sync without a commit delay.
 constexpr size_t kMaxDelayedBytes = 128 << 10;
-/// A batch up to this size shows that the server takes part in small writes.
-constexpr size_t kMaxLightBatchBytes = 64 << 10;
 /// Each batch is padded to whole blocks, and on a full disk no segment is released.
 constexpr Duration kFullDiskCommitDelay = std::chrono::milliseconds(50);
 /// Segments grow or shrink by kSizeFactor until they fill within this range of times. It is wider
@@ -268,11 +266,8 @@ void WriteAheadLog::finish_write(const Result<void>& result, MonotonicTime start
   Batch batch = std::move(submitted_batch_);
   const Duration write_time = environment_.get_loop().get_monotonic_time() - start_time;
   write_seconds_.Observe(std::chrono::duration<double>(write_time).count());
-  const uint64_t size_bytes = submitted_position_ - durable_position_;
-  written_bytes_.Increment(static_cast<double>(size_bytes));
-  HeavyWorkGovernor& governor = environment_.get_governor();
-  if (size_bytes <= kMaxLightBatchBytes) governor.record_light_request();
-  governor.record_delay(DelaySignal::kWalWrite, write_time);
+  written_bytes_.Increment(static_cast<double>(submitted_position_ - durable_position_));
+  environment_.get_governor().record_delay(DelaySignal::kWalWrite, write_time);
   durable_position_ = submitted_position_;
   stalled_tick_count_ = idle_tick_count_ = 0;
   if (const auto append_count = std::exchange(first_append_count_, std::nullopt)) {

@@ -19,7 +19,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr size_t kMaxRequestBytes = 4 << 20;
+/// A request takes no further write at this size. A server paces a load by its responses, each of
+/// which would otherwise release a burst.
+constexpr size_t kMaxRequestBytes = 128 << 10;
 /// The longest that a newly stalled tablet delays the others in its request. Under overload it is a
 /// multiple of the latency instead, since every timeout sends a write again.
 constexpr Duration kHealthyCallTimeout = 250ms;

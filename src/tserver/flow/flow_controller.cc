@@ -5,6 +5,8 @@
 
 #include "tserver/flow/memory_budget.h"
 
+#include "tablet/tablet_command.h"
+
 namespace nyala {
 namespace {
 
@@ -17,9 +19,7 @@ constexpr size_t kMaxMergeBacklog = 48;
 constexpr double kMaxIndirectPressure = 0.97;
 /// A throttled tablet may be this far ahead of its rate, which covers a client's retry delay.
 constexpr Duration kMaxTabletBurst = std::chrono::milliseconds(250);
-/// A write of this size for one tablet is part of a load.
-constexpr size_t kMinBulkWriteBytes = 32 << 10;
-/// Between these lags of a follower, the rate of such writes falls from 512 to 5 MB/s.
+/// Between these lags of a follower, the rate of bulk writes falls from 512 to 5 MB/s.
 constexpr double kMinFollowerLag = 0.125;
 constexpr double kMaxFollowerLag = 0.375;
 constexpr double kMaxFollowerLagPressure = 0.9;
@@ -91,7 +91,7 @@ Result<void> FlowController::admit_tablet_write(TabletId tablet_id, size_t size_
 
 Result<void> FlowController::admit_bulk_write(size_t size_bytes, double follower_lag,
                                               MonotonicTime now) {
-  if (size_bytes < kMinBulkWriteBytes || follower_lag < kMinFollowerLag) return {};
+  if (size_bytes < kMinBulkEntryBytes || follower_lag < kMinFollowerLag) return {};
   if (next_bulk_admission_time_ - now > kMaxTabletBurst) {
     return make_error(ErrorCode::kResourceExhausted,
                       "large writes exceed the rate of a follower: follower_lag={:.2f}",

@@ -67,6 +67,8 @@ class FlowController {
   Result<void> admit_tablet_write(TabletId tablet_id, size_t size_bytes, MonotonicTime now);
   /// Paces the large writes of all tablets by ReplicaHost::get_follower_lag, in the same way.
   Result<void> admit_bulk_write(size_t size_bytes, double follower_lag, MonotonicTime now);
+  /// True while overdue log entries raise the write pressure.
+  bool is_apply_behind() const { return apply_pressure_ != 0; }
 
  private:
   struct ThrottledTablet {

@@ -44,7 +44,7 @@ void WorkScheduler::submit_heavy_step(WorkGroup group, MonotonicTime due_time, T
 }
 
 void WorkScheduler::submit_bulk_write(Task step) {
-  if (has_recent_light_read()) {
+  if (has_recent_light_read() || environment_.get_governor().is_active()) {
     return submit_heavy_step({WorkKind::kBulkWrite}, environment_.get_loop().get_monotonic_time(),
                              std::move(step));
   }

@@ -35,7 +35,8 @@ class WorkScheduler {
 
   void submit_heavy_step(WorkGroup group, MonotonicTime due_time, Task step);
 
-  /// A heavy step while light reads keep arriving, and otherwise an ordinary write.
+  /// A heavy step while light requests keep arriving, and otherwise an ordinary write. Requires the
+  /// event loop.
   void submit_bulk_write(Task step);
 
   /// Call it on the event loop when a light read has ended.

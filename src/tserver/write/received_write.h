@@ -6,6 +6,7 @@
 #include <variant>
 #include <vector>
 
+#include "io/transfer_window.h"
 #include "protocol/transaction_protocol.h"
 #include "tablet/tablet_descriptor.h"
 
@@ -43,6 +44,8 @@ struct ReceivedWrite {
   size_t pending_payload_count = 0;
   /// That of TimestampSource::admit_write, once it has one.
   std::optional<Result<void>> fetch_result;
+  /// Null, or the room of a bulk write in the send window. Keep it until the response.
+  std::shared_ptr<TransferStream> transfer;
 };
 
 /// Makes the payloads of one request, with one allocation for all the small ones.

@@ -1,11 +1,40 @@
 #include "tserver/write/write_queue.h"
 
+#include <ranges>
+
+#include "io/heavy_work_governor.h"
+
 namespace nyala {
 namespace {
 
 /// A smaller write compresses poorly, and is validated in about the time of a hand-off.
 constexpr size_t kMinPreparedBytes = 8 << 10;
 constexpr Duration kElectionPollInterval = std::chrono::microseconds(500);
+/// Far below the timeout of a call, however many loaders wait.
+constexpr Duration kMaxWindowWait = std::chrono::milliseconds(500);
+
+auto list_command_indexes(const ReceivedWrite& write) {
+  return std::views::iota(size_t{0}, write.get_command_count());
+}
+
+/// A prepare must not wait, since reads wait for its other participants.
+bool is_bulk_write(const ReceivedWrite& write) {
+  const bool may_wait = write.is_staging() || std::holds_alternative<WriteRequest>(write.request);
+  return may_wait && write.size_bytes >= kMinBulkEntryBytes &&
+         std::ranges::any_of(list_command_indexes(write), [&](size_t index) {
+           return write.get_operations(index).size() >= kMinBulkEntryBytes;
+         });
+}
+
+bool must_keep_order(const ReceivedWrite& earlier, const ReceivedWrite& later) {
+  if (!earlier.responder.has_same_connection(later.responder)) return false;
+  const auto list_tablet_ids = [](const ReceivedWrite& write) {
+    return list_command_indexes(write) |
+           std::views::transform([&write](size_t index) { return write.get_tablet_id(index); });
+  };
+  const auto earlier_ids = list_tablet_ids(earlier);
+  return std::ranges::find_first_of(earlier_ids, list_tablet_ids(later)) != earlier_ids.end();
+}
 
 }  // namespace
 
@@ -20,12 +49,58 @@ WriteQueue::WriteQueue(Environment& environment, TabletRegistry& registry,
 
 void WriteQueue::add_write(ReceivedWrite write) {
   queued_bytes_ += write.size_bytes;
-  writes_.push_back(std::move(write));
-  // A full queue rejects writes, so waiting for the executor must not fill it.
-  if (queued_bytes_ <= budget_.get_throttled_write_bytes() / 2) {
-    prepare_large_payloads(writes_.back());
+  const bool is_bulk = is_bulk_write(write);
+  const std::deque<QueuedWrite>& normal_writes = normal_lane_.writes;
+  const uint64_t predecessor_sequence =
+      !is_bulk ? expedite_predecessors(write)
+               : (normal_writes.empty() ? 0 : normal_writes.back().sequence);
+  QueuedWrite& queued =
+      (is_bulk ? bulk_lane_ : normal_lane_)
+          .writes.emplace_back(std::move(write), ++last_sequence_, predecessor_sequence);
+  if (is_bulk && has_spare_capacity() && environment_.get_governor().is_active()) {
+    wait_for_window(queued);
+  } else {
+    prepare_large_payloads(queued.write);
   }
-  fetch_timestamp(writes_.back());
+  fetch_timestamp(queued.write);
+}
+
+uint64_t WriteQueue::expedite_predecessors(const ReceivedWrite& write) {
+  uint64_t predecessor_sequence = 0;
+  for (QueuedWrite& bulk : bulk_lane_.writes | std::views::reverse) {
+    if (predecessor_sequence == 0 && must_keep_order(bulk.write, write))
+      predecessor_sequence = bulk.sequence;
+    if (predecessor_sequence == 0 || !bulk.window_timer) continue;
+    bulk.write.transfer.reset();
+    end_window_wait(bulk);
+  }
+  return predecessor_sequence;
+}
+
+void WriteQueue::wait_for_window(QueuedWrite& queued) {
+  ReceivedWrite& write = queued.write;
+  write.transfer = std::make_shared<TransferStream>(environment_.get_governor().get_send_window());
+  write.transfer->request_part(write.size_bytes, [this, &queued] {
+    end_window_wait(queued);
+    release_ready_writes();
+  });
+  queued.window_timer = environment_.get_loop().start_timer(kMaxWindowWait, [this, &queued] {
+    queued.write.transfer.reset();
+    end_window_wait(queued);
+    release_ready_writes();
+  });
+}
+
+void WriteQueue::end_window_wait(QueuedWrite& queued) {
+  EventLoop& loop = environment_.get_loop();
+  loop.cancel_timer(std::exchange(queued.window_timer, {}));
+  queued.write.admission_time = std::max(queued.write.admission_time, loop.get_monotonic_time());
+  prepare_large_payloads(queued.write);
+}
+
+// A full queue rejects writes, so waiting for the window or for the executor must not fill it.
+bool WriteQueue::has_spare_capacity() const {
+  return queued_bytes_ <= budget_.get_throttled_write_bytes() / 2;
 }
 
 void WriteQueue::fetch_timestamp(ReceivedWrite& write) {
@@ -52,6 +127,7 @@ bool WriteQueue::has_replica(const ReceivedWrite& write, bool (Replica::*predica
 }
 
 void WriteQueue::prepare_large_payloads(ReceivedWrite& write) {
+  if (!has_spare_capacity()) return;
   const size_t min_bytes =
       environment_.should_inject_fault("tserver.prepare_small_writes") ? 0 : kMinPreparedBytes;
   for (size_t index = 0; index < write.get_command_count(); ++index) {
@@ -71,27 +147,38 @@ void WriteQueue::prepare_large_payloads(ReceivedWrite& write) {
 }
 
 void WriteQueue::release_ready_writes() {
-  EventLoop& loop = environment_.get_loop();
-  while (!writes_.empty() && writes_.front().pending_payload_count == 0 &&
-         writes_.front().fetch_result.has_value() && !is_timer_running_) {
-    Duration delay = writes_.front().admission_time - loop.get_monotonic_time();
-    // A rejection would cost the client more time than the rest of the election does.
-    if (delay <= Duration::zero() && has_replica(writes_.front(), &Replica::is_about_to_lead)) {
-      delay = kElectionPollInterval;
-    }
-    if (delay > Duration::zero()) {
-      is_timer_running_ = true;
-      loop.start_timer(delay, [this] {
-        is_timer_running_ = false;
-        release_ready_writes();
-      });
-      return;
-    }
-    ReceivedWrite write = std::move(writes_.front());
-    writes_.pop_front();
-    queued_bytes_ -= write.size_bytes;
-    on_ready_(std::move(write));
+  while (release_first_write(normal_lane_, bulk_lane_) ||
+         release_first_write(bulk_lane_, normal_lane_)) {
   }
+}
+
+bool WriteQueue::release_first_write(Lane& lane, const Lane& other_lane) {
+  if (lane.writes.empty() || lane.is_timer_running) return false;
+  QueuedWrite& first = lane.writes.front();
+  if (first.window_timer || first.write.pending_payload_count != 0 || !first.write.fetch_result ||
+      (!other_lane.writes.empty() &&
+       other_lane.writes.front().sequence <= first.predecessor_sequence)) {
+    return false;
+  }
+  EventLoop& loop = environment_.get_loop();
+  Duration delay = first.write.admission_time - loop.get_monotonic_time();
+  // A rejection would cost the client more time than the rest of the election does.
+  if (delay <= Duration::zero() && has_replica(first.write, &Replica::is_about_to_lead)) {
+    delay = kElectionPollInterval;
+  }
+  if (delay > Duration::zero()) {
+    lane.is_timer_running = true;
+    loop.start_timer(delay, [this, &lane] {
+      lane.is_timer_running = false;
+      release_ready_writes();
+    });
+    return false;
+  }
+  ReceivedWrite write = std::move(first.write);
+  lane.writes.pop_front();
+  queued_bytes_ -= write.size_bytes;
+  on_ready_(std::move(write));
+  return true;
 }
 
 }  // namespace nyala

@@ -12,8 +12,12 @@
 namespace nyala {
 
 /// Holds each request until its admission time, and until a timestamp has been fetched for it.
-/// Meanwhile the executor validates and compresses its large writes. Requests leave in arrival
-/// order. Thread ownership: the event loop.
+/// Meanwhile the executor validates and compresses its large writes. A *bulk* request first waits
+/// for room in the send window of the HeavyWorkGovernor, which bounds what later requests find
+/// before them in the executor, the WAL and the streams to the peers.
+///
+/// Requests leave in arrival order, except that others pass a bulk request unless they have its
+/// connection and one of its tablets. Thread ownership: the event loop.
 class WriteQueue {
  public:
   WriteQueue(Environment& environment, TabletRegistry& registry, const MemoryBudget& budget,
@@ -24,21 +28,43 @@ class WriteQueue {
   size_t get_queued_bytes() const { return queued_bytes_; }
 
  private:
+  struct QueuedWrite {
+    ReceivedWrite write;
+    uint64_t sequence = 0;
+    /// The last write of the other lane that must leave first, or 0.
+    uint64_t predecessor_sequence = 0;
+    /// Set while it waits for the window.
+    TimerId window_timer;
+  };
+  struct Lane {
+    /// Executor tasks and fetches refer to the elements, which do not move.
+    std::deque<QueuedWrite> writes;
+    bool is_timer_running = false;
+  };
+
+  /// Returns the sequence of the last bulk write that `write` must not pass, or 0. No bulk write up
+  /// to that waits for the window any longer.
+  uint64_t expedite_predecessors(const ReceivedWrite& write);
+  void wait_for_window(QueuedWrite& queued);
+  void end_window_wait(QueuedWrite& queued);
+  bool has_spare_capacity() const;
   void prepare_large_payloads(ReceivedWrite& write);
   void fetch_timestamp(ReceivedWrite& write);
   /// True if `predicate` holds for the replica of one of the write's tablets.
   bool has_replica(const ReceivedWrite& write, bool (Replica::*predicate)() const) const;
   void release_ready_writes();
+  /// Returns false if the first write of `lane` is not ready.
+  bool release_first_write(Lane& lane, const Lane& other_lane);
 
   Environment& environment_;
   TabletRegistry& registry_;
   const MemoryBudget& budget_;
   TimestampSource& timestamps_;
   const std::function<void(ReceivedWrite)> on_ready_;
-  /// Executor tasks and fetches refer to the elements, which do not move.
-  std::deque<ReceivedWrite> writes_;
+  Lane normal_lane_;
+  Lane bulk_lane_;
+  uint64_t last_sequence_ = 0;
   size_t queued_bytes_ = 0;
-  bool is_timer_running_ = false;
 };
 
 }  // namespace nyala

@@ -202,7 +202,8 @@ void WriteService::propose_request(ReceivedWrite write) {
   }
   const bool needs_fetch = has_single_voter(write);
   const WriteTimes times{write.arrival_time, write.admission_time,
-                         environment_.get_loop().get_monotonic_time(), describe_write(write)};
+                         environment_.get_loop().get_monotonic_time(), describe_write(write),
+                         std::move(write.transfer)};
   if (const auto* request = std::get_if<TransactionRequest>(&write.request)) {
     auto on_results = [this, needs_fetch, responder = std::move(write.responder),
                        times](const TransactionResponse& response) {

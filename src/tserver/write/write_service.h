@@ -23,6 +23,7 @@ class WriteService {
                TimestampSource& timestamps);
 
   void observe_backlog(const Backlog& backlog) { flow_.observe_backlog(backlog); }
+  bool is_apply_behind() const { return flow_.is_apply_behind(); }
   double get_own_pressure() const { return flow_.get_own_pressure(get_flow_state()); }
   /// Passes the pressure to the peers and to the metrics.
   void report_pressure();
@@ -35,6 +36,8 @@ class WriteService {
     MonotonicTime proposal_time;
     /// Lacks the latency and the rows.
     TableActivity::Request activity;
+    /// See ReceivedWrite::transfer.
+    std::shared_ptr<TransferStream> transfer;
   };
 
   /// Returns the free disk space without which `write` is rejected, or 0 if it stages nothing.

@@ -65,6 +65,29 @@ class BulkLoadTest : public ClientTest {
   std::optional<BulkSender> sender_;
 };
 
+TEST_F(BulkLoadTest, leaves_the_queues_short_for_small_writes) {
+  constexpr int64_t kRowCount = 40'000;
+  start_load(make_text_table(6));
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    get_simulation().set_bandwidth(node.get_host_name(), /*bytes_per_second=*/100e6);
+  }
+  for (int count = 0; count < 100; ++count) increment_rows(-20, 0);
+  const MonotonicTime load_start_time = get_time();
+  std::vector<Duration> latencies;
+  check_ok(add_rows(make_large_rows(0, kRowCount)));
+  sender_->flush_rows();
+  while (!sender_->is_idle() && !sender_->get_failure()) {
+    const MonotonicTime start_time = get_time();
+    increment_rows(-20, 0);
+    latencies.push_back(get_time() - start_time);
+  }
+  std::ranges::sort(latencies);
+  // The links need 0.3 s for the load, and an entry takes 3 ms on each.
+  EXPECT_LT(latencies[latencies.size() / 2], 25ms);
+  EXPECT_LT(get_time() - load_start_time, 1s);
+  EXPECT_EQ(sender_->get_acknowledged_row_count(), kRowCount);
+}
+
 TEST_F(BulkLoadTest, sends_nothing_until_an_entry_is_full) {
   start_load(make_text_table(6));
   for (int64_t key = 0; key < 1000; key += 10) check_ok(add_rows(make_large_rows(key, key + 10)));

@@ -41,6 +41,38 @@ TEST_F(BulkWriteTest, small_write_does_not_wait_for_the_heavy_queue) {
   }
 }
 
+TEST_F(BulkWriteTest, small_write_passes_a_bulk_request_unless_it_has_its_tablet) {
+  options_.simulation.max_executor_delay = 200us;
+  start_cluster(/*tablet_count=*/8);
+  std::map<const SimulatedNode*, std::vector<size_t>> indexes_by_leader;
+  for (size_t index = 0; index < tablets_.size(); ++index) {
+    indexes_by_leader[&find_leader(index)].push_back(index);
+  }
+  SimulatedNode& leader = *std::ranges::find_if(
+      cluster_->get_tservers(), [&](auto& node) { return indexes_by_leader[&node].size() > 1; });
+  const std::vector<size_t>& indexes = indexes_by_leader[&leader];
+  // That delays the compression of the bulk write.
+  leader.get_machine().set_executor_delay(100ms);
+  std::vector<TabletWrite> writes{make_write(0, 800, /*text_bytes=*/1000, indexes[0]),
+                                  make_write(1000, 40, /*text_bytes=*/4, indexes[1]),
+                                  make_write(1000, 40, /*text_bytes=*/4, indexes[0])};
+  const auto count_wal_bytes = [&] { return leader.get_metric("nyala_wal_written_bytes_total"); };
+  const double initial_bytes = count_wal_bytes();
+  std::map<size_t, Timestamp> timestamps;
+  for (size_t index = 0; index < writes.size(); ++index) {
+    send_call<WriteResponse>(leader, kWriteMethod, WriteRequest{kRequestTimeout, {writes[index]}},
+                             [&, index](const Result<WriteResponse>& response) {
+                               timestamps[index] = check_ok(response).results[0].commit_timestamp;
+                             });
+  }
+  run_for(50ms);
+  EXPECT_GT(count_wal_bytes(), initial_bytes);
+  EXPECT_LT(count_wal_bytes(), initial_bytes + 50'000);
+  ASSERT_TRUE(wait_until([&] { return timestamps.size() == writes.size(); }));
+  EXPECT_TRUE(timestamps[0]);
+  EXPECT_LT(timestamps[0], timestamps[2]);
+}
+
 TEST_F(BulkWriteTest, read_does_not_wait_for_the_heavy_queue) {
   start_cluster();
   const SimulatedNode& leader = find_leader();
