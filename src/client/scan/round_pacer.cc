@@ -7,10 +7,10 @@ namespace {
 /// journal/design/portal-loads.md.
 constexpr Duration kIntervalPerServer = std::chrono::microseconds(160);
 constexpr Duration kMaxInterval = std::chrono::milliseconds(10);
-/// With more running rounds, the interval grows in proportion to them, up to the factor. It is then
-/// the geometric mean of the least interval and a quarter of the rounds' latency.
-constexpr size_t kRoundsPerInterval = 4;
-constexpr size_t kMaxIntervalFactor = 8;
+/// Once the running rounds have more calls, the interval grows in proportion to them, up to the
+/// factor. With fewer, larger batches would delay their members by more than they save.
+constexpr int64_t kCallsPerInterval = 240;
+constexpr int64_t kMaxIntervalFactor = 8;
 /// A smaller change of the next start is not worth a new timer.
 constexpr Duration kMinAdvance = std::chrono::microseconds(100);
 
@@ -25,12 +25,11 @@ std::shared_ptr<RoundPacer::StartCallback> RoundPacer::join_next_round(StartCall
 
 void RoundPacer::schedule_round() {
   if (waiters_.empty() || is_start_deferred_) return;
-  const Duration interval = std::min(
-      kIntervalPerServer * static_cast<int64_t>(servers_.get_server_count()), kMaxInterval);
-  const auto round_count = static_cast<int64_t>(
-      std::clamp(running_count_, kRoundsPerInterval, kRoundsPerInterval * kMaxIntervalFactor));
-  const MonotonicTime start_time =
-      last_start_time_ + interval * round_count / int64_t{kRoundsPerInterval};
+  const auto server_count = static_cast<int64_t>(servers_.get_server_count());
+  const Duration interval = std::min(kIntervalPerServer * server_count, kMaxInterval);
+  const int64_t call_count = std::clamp(static_cast<int64_t>(running_count_) * server_count,
+                                        kCallsPerInterval, kCallsPerInterval * kMaxIntervalFactor);
+  const MonotonicTime start_time = last_start_time_ + interval * call_count / kCallsPerInterval;
   const Duration delay = start_time - scheduler_.get_time();
   if (last_round_.expired() || delay <= Duration()) {
     is_start_deferred_ = true;

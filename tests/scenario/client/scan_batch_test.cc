@@ -13,8 +13,8 @@ constexpr int64_t kRowCount = 3000;
 
 class ScanBatchTest : public ClientTest {
  protected:
-  void load_table() {
-    CreateTable definition = make_count_table(12);
+  void load_table(uint32_t tablet_count = 12) {
+    CreateTable definition = make_count_table(tablet_count);
     definition.schema.columns[1].is_indexed = true;
     start_cluster(definition);
     increment_rows(0, kRowCount);
@@ -71,24 +71,25 @@ TEST_F(ScanBatchTest, concurrent_lookups_take_the_calls_of_one) {
             cluster_options_.tserver_count);
 }
 
-TEST_F(ScanBatchTest, slow_servers_get_fewer_rounds) {
-  load_table();
-  const auto count_calls_of_lookups = [&](Duration task_delay) {
+TEST_F(ScanBatchTest, slow_rounds_are_fewer) {
+  cluster_options_.tserver_count = 12;
+  load_table(48);
+  const auto count_calls_of_lookups = [&](Duration delay) {
     for (SimulatedNode& node : cluster_->get_tservers())
-      node.get_machine().set_executor_delay(task_delay);
+      node.get_machine().set_executor_delay(delay);
     results_.clear();
     return count_calls([&] {
-      constexpr int64_t kLookupCount = 400;
+      constexpr int64_t kLookupCount = 300;
       for (int64_t index = 0; index < kLookupCount; ++index) {
         start_scan(index, make_lookup(2));
-        get_simulation().run_for(500us);
+        get_simulation().run_for(2ms);
       }
       for (int64_t index = 0; index < kLookupCount; ++index)
         EXPECT_EQ(wait_for_rows(index), make_counts(0, 1, 2));
     });
   };
   const uint64_t normal_call_count = count_calls_of_lookups(0ms);
-  EXPECT_LT(count_calls_of_lookups(10ms), normal_call_count * 2 / 3);
+  EXPECT_LT(count_calls_of_lookups(150ms), normal_call_count * 5 / 6);
 }
 
 TEST_F(ScanBatchTest, aggregations_of_several_values_share_requests) {
