@@ -35,6 +35,10 @@ constexpr auto kMaxQueryWait = 200ms;
 /// would admit it. So the excess holds no connection, and the admitted queries wait less.
 constexpr auto kOverloadDuration = 1s;
 constexpr auto kRateWindow = 50ms;
+/// A query whose text has less than this part of the delayed ones may wait for more windows. So the
+/// frequent queries bear an overload, and their rejections keep the queue short for the others.
+constexpr int64_t kFrequentShareDivisor = 8;
+constexpr int64_t kRareQueryWindowCount = 2;
 /// These three are for AdmissionState::RepeatedRejection.
 constexpr int kRepetitionsPerRejection = 4;
 constexpr int kMaxRepetitionCount = 256;
@@ -144,14 +148,27 @@ int64_t measure_releases_per_window(Clock::time_point now) {
   return state.releases_per_window;
 }
 
-/// True if a query that arrives now would probably wait for longer than kRateWindow, under an
-/// overload that has lasted.
+/// Records that the session's query finds no free slot. Returns true if many of those have its
+/// text.
+bool record_delayed_query() {
+  auto& hashes = get_state().delayed_text_hashes;
+  const size_t text_hash = hash_statement_text();
+  const uint64_t index = get_state().delayed_query_count++;
+  hashes[index % hashes.size()] = text_hash;
+  return std::cmp_greater_equal(
+      std::count(hashes.begin(), hashes.end(), text_hash) * kFrequentShareDivisor,
+      std::min(index + 1, hashes.size()));
+}
+
+/// True if a query that arrives now would probably wait for too long, under an overload that has
+/// lasted.
 bool is_queue_full() {
   const int64_t position = get_position(get_state().next_ticket);
   if (position <= 0) return false;
   const Clock::time_point now = Clock::now();
+  const int64_t window_count = record_delayed_query() ? 1 : kRareQueryWindowCount;
   // One query always waits, because only waiters release the expired slots.
-  return position > std::max<int64_t>(measure_releases_per_window(now), 1) &&
+  return position > window_count * std::max<int64_t>(measure_releases_per_window(now), 1) &&
          now - get_state().last_rejection_time.load() < kOverloadDuration;
 }
 

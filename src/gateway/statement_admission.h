@@ -30,6 +30,9 @@ struct AdmissionState {
   std::array<RepeatedRejection, 256> repeated_rejections;
   /// The latest of their expiry times.
   std::atomic<TimePoint> rejection_expiry_time;
+  /// The text hashes of the last queries that found no free slot, and the number of all such.
+  std::array<std::atomic<size_t>, 256> delayed_text_hashes;
+  std::atomic<uint64_t> delayed_query_count;
   /// For pg_stat_activity.
   std::atomic<uint32_t> wait_event;
   std::atomic<uint64_t> next_ticket;

@@ -11,6 +11,7 @@ from cluster_control import wait_until
 
 BUSY_LOOP = "DO $$ BEGIN LOOP END LOOP; END $$"
 SLOT_SECONDS = 0.5
+MAX_WAIT_SECONDS = 0.2
 REPEATED_REJECTION_SECONDS = 0.05
 
 
@@ -94,6 +95,37 @@ def test_a_read_is_rejected_where_other_statements_wait(limited_cluster):
             future.result()
         assert session.execute("SELECT count(*) FROM events").fetchone() == (1,)
     check_statements_take_turns(limited_cluster)
+
+
+def test_a_rare_query_may_wait_where_a_frequent_one_is_rejected_on_arrival(limited_cluster):
+    is_stopped = threading.Event()
+
+    def occupy_slot():
+        with limited_cluster.open_connection(options="-c statement_timeout=700ms") as session:
+            while not is_stopped.is_set():
+                with suppress(psycopg.errors.QueryCanceled):
+                    session.execute(BUSY_LOOP)
+
+    def is_rejected_on_arrival(query):
+        start_time = time.monotonic()
+        try:
+            session.execute(query)
+        except psycopg.errors.InsufficientResources:
+            return time.monotonic() - start_time < MAX_WAIT_SECONDS
+        return False
+
+    with limited_cluster.open_connection() as session, ThreadPoolExecutor(2) as pool:
+        session.execute("CREATE TABLE events (id int PRIMARY KEY)")
+        futures = [pool.submit(occupy_slot) for _ in range(2)]
+        try:
+            for number in range(3):
+                for _ in range(16):
+                    wait_until(lambda: is_rejected_on_arrival("SELECT count(*) FROM events"))
+                assert not is_rejected_on_arrival(f"SELECT count(*) + {number} FROM events")
+        finally:
+            is_stopped.set()
+        for future in futures:
+            future.result()
 
 
 def test_an_overloaded_server_rejects_only_the_reads_that_overload_it(create_cluster):
