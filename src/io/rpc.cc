@@ -25,6 +25,8 @@ namespace {
 /// this time, or else as soon as the rejection of its request has been sent.
 constexpr Duration kAdmissionTimeout = std::chrono::seconds(2);
 constexpr Duration kRejectionCloseDelay = std::chrono::milliseconds(1);
+/// A call with such a timeout has none, which spares a fan-out two timer operations per server.
+constexpr Duration kMinUnlimitedTimeout = std::chrono::hours(24);
 /// The simulator divides some responses from this size on.
 constexpr size_t kMinInjectedPartBytes = 256;
 
@@ -155,6 +157,7 @@ class RpcClient::Impl {
   };
 
   TimerId start_call_timer(Channel& channel, uint64_t call_id, Duration timeout) {
+    if (timeout >= kMinUnlimitedTimeout) return {};
     return loop_.start_timer(timeout, [this, &channel, call_id, timeout] {
       PendingCall& call = channel.calls.at(call_id);
       if (call.parts && call.parts->is_background() &&
