@@ -33,6 +33,11 @@ constexpr Duration kMaxContendedCost = 64ms;
 /// greater least cost shows a slow network, whose noise must not count as congestion.
 constexpr double kMinDelayScale = 0.25;
 constexpr Duration kFullDelayCost = 20ms;
+/// A client that runs one scan of all rows at a time cannot lower its concurrency. So it pauses for
+/// this multiple of the servers' excess queueing delay, which moves most of the wait of many such
+/// clients ahead of their snapshots.
+constexpr int kPauseFactor = 8;
+constexpr Duration kMaxPause = 2s;
 constexpr size_t kMaxShapeCount = 4096;
 constexpr size_t kMinMaxClassCount = 1024;
 
@@ -70,6 +75,18 @@ struct ReadAdmission::ReadClass {
   /// Under overload, a read waits for about half of the latency of a running one.
   size_t get_max_queue_length() const { return limit.get_limit() / 2 + 1; }
 
+  bool has_capacity(MonotonicTime now) const {
+    return running_count < limit.get_limit() && !is_paused(now);
+  }
+  /// A second read shows that the client is not sequential.
+  bool is_paused(MonotonicTime now) const { return now < pause_end_time && count_reads() <= 1; }
+  void record_queue_wait(Duration excess_wait, MonotonicTime now) {
+    std::shift_left(excess_waits.begin(), excess_waits.end(), 1);
+    excess_waits.back() = excess_wait;
+    pause_end_time =
+        now + std::clamp(kPauseFactor * std::ranges::min(excess_waits), Duration(), kMaxPause);
+  }
+
   const uint64_t source_hash;
   const AccessPath path;
   ConcurrencyLimit limit;
@@ -82,6 +99,9 @@ struct ReadAdmission::ReadClass {
   size_t backlog_start_count = 0;
   size_t backlog_start_permit_count = 0;
   MonotonicTime overload_end_time = MonotonicTime::min();
+  /// Of the last reads; see kPauseFactor. Fewer long ones usually show a stall.
+  std::array<Duration, 4> excess_waits{};
+  MonotonicTime pause_end_time = MonotonicTime::min();
 };
 
 class ReadAdmission::Permit final : public ReadPermit {
@@ -118,13 +138,19 @@ class ReadAdmission::Permit final : public ReadPermit {
     const Duration run_time = std::max(now - start_time - queue_wait - unrelated_wait, Duration());
     const Shape& shape = admission_.update_shape(*this, run_time);
     const Duration cost = shape.cost;
-    read_class->limit.add_sample(
-        {.running_count = running_count,
-         .latency = now - start_time,
-         .delay = queue_wait + std::max(run_time - cost, Duration()),
-         .target_delay = shape.scale_delay(read_class->target_delay, read_class->path) + cost / 4},
-        read_class->running_count, now);
+    const Duration target_delay =
+        shape.scale_delay(read_class->target_delay, read_class->path) + cost / 4;
+    const bool is_sequential = running_count == 1 && read_class->count_reads() == 1;
+    if (read_class->path == AccessPath::kTablets)
+      read_class->record_queue_wait(
+          is_sequential ? queue_wait - cpu_time_ - target_delay : Duration(), now);
+    read_class->limit.add_sample({.running_count = running_count,
+                                  .latency = now - start_time,
+                                  .delay = queue_wait + std::max(run_time - cost, Duration()),
+                                  .target_delay = target_delay},
+                                 read_class->running_count, now);
   }
+  void record_cpu_time(Duration cpu_time) override { cpu_time_ = cpu_time; }
   void record_backlog() override {
     has_backlog_ = true;
     read_class->limit.set_congested(kBacklogLimit, admission_.scheduler_.get_time());
@@ -148,6 +174,8 @@ class ReadAdmission::Permit final : public ReadPermit {
  private:
   ReadAdmission& admission_;
   bool has_backlog_ = false;
+  /// The read's own work may explain this much of its wait.
+  Duration cpu_time_{};
 };
 
 ReadAdmission::ReadAdmission(Scheduler& scheduler) : scheduler_(scheduler) {}
@@ -184,7 +212,7 @@ std::unique_ptr<ReadPermit> ReadAdmission::request_permit(const ReadKind& kind, 
   auto permit = std::make_unique<Permit>(*this, read_class, kind.shape_hash);
   const MonotonicTime now = scheduler_.get_time();
   if (read_class.count_reads() == 0) read_class.limit.end_old_congestion(now);
-  if (read_class.queue.empty() && read_class.running_count < read_class.limit.get_limit()) {
+  if (read_class.queue.empty() && read_class.has_capacity(now)) {
     permit->start_read(now);
     return permit;
   }
@@ -251,11 +279,15 @@ void ReadAdmission::advance_queue(ReadClass& read_class) {
   while (!read_class.queue.empty()) {
     Permit& permit = *read_class.queue.front();
     const Duration remaining_time = permit.start_time + kMaxWait - now;
-    if (read_class.running_count >= read_class.limit.get_limit() && remaining_time > 0s) {
-      if (read_class.wait_timer.is_pending()) return;
-      return read_class.wait_timer.start_timer(remaining_time,
+    if (!read_class.has_capacity(now) && remaining_time > 0s) {
+      const Duration delay = read_class.is_paused(now)
+                                 ? std::min(read_class.pause_end_time - now, remaining_time)
+                                 : remaining_time;
+      if (read_class.wait_timer.is_pending() && !read_class.is_paused(now)) return;
+      return read_class.wait_timer.start_timer(delay,
                                                [this, &read_class] { advance_queue(read_class); });
     }
+    read_class.pause_end_time = now;
     permit.start_read(now);
     finish_wait(permit);
   }

@@ -20,6 +20,8 @@ class ReadPermit {
   /// Call it once, after the read has succeeded. Of the time since the grant, `queue_wait` is known
   /// to be a wait for other reads, and `unrelated_wait` one that a lower concurrency would not end.
   virtual void record_success(Duration /*queue_wait*/, Duration /*unrelated_wait*/) {}
+  /// May precede record_success, with the CPU time of the read on all servers.
+  virtual void record_cpu_time(Duration /*cpu_time*/) {}
   /// The read waits for work that takes much longer than a read of its kind.
   virtual void record_backlog() {}
 };

@@ -417,8 +417,11 @@ void TableScanner::handle_merged_read(const Result<void>& result) {
   if (!result) return handle_read_failure(result.error());
   timestamp_ = merged_read_->get_timestamp();
   timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
-  if (permit_)
-    permit_->record_success(timing_.queue_wait + round_wait_, timing_.snapshot_wait + timing_.retry_delay);
+  if (permit_) {
+    permit_->record_cpu_time(metadata_.cpu_time);
+    permit_->record_success(timing_.queue_wait + round_wait_,
+                            timing_.snapshot_wait + timing_.retry_delay);
+  }
   merged_read_->finish_merge([this](Result<MergedRows> merged) {
     if (!merged) return handle_read_failure(merged.error());
     merged->next_plan ? start_next_round(*merged->next_plan) : finish_scan(std::move(merged->rows));

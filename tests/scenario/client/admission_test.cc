@@ -291,6 +291,38 @@ TEST_F(AdmissionTest, limits_the_row_streams_of_all_clients_of_a_shared_client_t
   machine.kill_process();
 }
 
+TEST_F(AdmissionTest, clients_that_each_run_one_scan_wait_before_their_snapshots) {
+  set_task_times(8ms);
+  const ScanPlan plan = make_aggregation(/*allows_cache=*/false);
+  const double capacity = measure_capacity(add_scans(0, plan, 2));
+  const auto client_count = static_cast<size_t>(capacity);
+  std::list<Client> clients;
+  std::map<Client*, std::unique_ptr<Scanner>> scanners;
+  size_t completed_count = 0;
+  Duration queue_wait{};
+  std::function<void(Client&)> repeat_scan = [&](Client& client) {
+    scanners[&client] = client.open_scanner(table_, plan, {});
+    scanners[&client]->read_batch([&](const Result<std::optional<ColumnBatch>>& batch) {
+      EXPECT_EQ(check_ok(batch)->row_count, 2);
+      ++completed_count;
+      queue_wait += scanners[&client]->get_timing().queue_wait;
+      environment_->get_loop().post_task([&] { repeat_scan(client); });
+    });
+  };
+  while (clients.size() < client_count)
+    repeat_scan(clients.emplace_back(*environment_, client_options_));
+  get_simulation().run_for(8s);
+  completed_count = 0;
+  queue_wait = {};
+  get_simulation().run_for(4s);
+  EXPECT_GE(completed_count, 0.9 * capacity * 4);
+  // Each client gets one scan per second.
+  EXPECT_LT(queue_wait / completed_count, 300ms);
+  repeat_scan = [](Client&) {};
+  get_simulation().run_for(4s);
+  scanners.clear();
+}
+
 TEST_F(AdmissionTest, rejects_nothing_when_a_server_or_all_of_them_stall) {
   set_task_times(1ms);
   add_scans(500, make_aggregation(/*allows_cache=*/false), 2);
