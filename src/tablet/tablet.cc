@@ -9,6 +9,14 @@
 #include "io/resource_errors.h"
 
 namespace nyala {
+
+struct AppliedBatch {
+  std::vector<LogEntry> entries;
+  /// Of the leading entries that were applied.
+  std::vector<CommandResult> results;
+  std::vector<DeferredResult> deferred_results;
+};
+
 namespace {
 
 /// About 30 narrow rows, which take as long to apply as a hand-off to the executor and back.
@@ -46,27 +54,20 @@ bool needs_resolution(const StateSummary& summary) {
   return summary.has_open_transactions || summary.close_time != kMaxTimestamp;
 }
 
-struct AppliedBatch {
-  std::vector<LogEntry> entries;
-  /// Of the leading entries that were applied.
-  std::vector<CommandResult> results;
-  std::vector<DeferredResult> deferred_results;
-};
-
-Result<AppliedBatch> apply_batch(TabletState& state, std::vector<LogEntry> entries) {
+Result<AppliedBatch> apply_batch(TabletState& state, std::vector<LogEntry> entries,
+                                 ApplyMode mode) {
   AppliedBatch batch{std::move(entries)};
   batch.results.reserve(batch.entries.size());
-  size_t remaining_bytes = kMaxTaskBytes;
+  size_t remaining_bytes = mode == ApplyMode::kMayBlock ? kMaxTaskBytes : kMaxLeaderInlineBytes;
   while (true) {
     if (state.has_executable_work()) {
-      RETURN_IF_ERROR(state.execute_blocked_work(ApplyMode::kMayBlock, remaining_bytes,
-                                                 batch.deferred_results));
+      RETURN_IF_ERROR(state.execute_blocked_work(mode, remaining_bytes, batch.deferred_results));
     }
     if (state.has_executable_work() || batch.results.size() == batch.entries.size()) return batch;
     if (state.get_store()->has_slice_ended()) return batch;
     const LogEntry& entry = batch.entries[batch.results.size()];
     CommandResult result;
-    ASSIGN_OR_RETURN(const bool is_done, state.apply_entry(entry, ApplyMode::kMayBlock, result));
+    ASSIGN_OR_RETURN(const bool is_done, state.apply_entry(entry, mode, result));
     if (!is_done) return batch;
     batch.results.push_back(std::move(result));
   }
@@ -124,10 +125,14 @@ Task Tablet::make_work_task(Work work, Callback on_done) {
     environment_.get_loop().post_task(
         [this, result = work(), on_done = std::move(on_done)] mutable {
           on_done(std::move(result));
-          // The callback may destroy this object.
-          if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
+          finish_work();
         });
   };
+}
+
+void Tablet::finish_work() {
+  // The callback may destroy this object.
+  if (--running_work_count_ == 0 && on_stopped_) std::exchange(on_stopped_, [] {})();
 }
 
 template <class Work, class Callback>
@@ -333,6 +338,7 @@ bool Tablet::admit_slice() {
   }
   has_background_slice_ = admits_long_work && !is_delivery_suspended_;
   state_.set_staged_work_allowed(admits_long_work);
+  state_.set_has_proposals(!proposals_.empty());
   const bool may_hold_chunk = summary_.has_unwritten_chunk && owner_.admit_unwritten_chunk();
   state_.set_unwritten_chunks_allowed(may_hold_chunk);
   if (summary_.has_unwritten_chunk && !may_hold_chunk) delay_chunk_write();
@@ -381,10 +387,11 @@ void Tablet::apply_entries(std::span<const LogEntry> entries) {
     environment_.get_governor().record_light_request();
   const size_t max_inline_bytes = proposals_.empty() ? kMaxInlineBytes : kMaxLeaderInlineBytes;
   if (!is_writer_busy_ && !has_waiting_entries() && !has_long_work_ &&
-      is_small_batch(entries, max_inline_bytes) && admit_slice() &&
+      is_small_batch(entries, max_inline_bytes) && !owner_.should_batch_apply() && admit_slice() &&
       !environment_.should_inject_fault("tablet.apply_on_executor")) {
     entries = entries.subspan(apply_inline(entries, max_inline_bytes));
     if (entries.empty() && !summary_.has_executable_work && !summary_.background_work) return;
+    must_block_ = !entries.empty();
   }
   queued_entries_.insert(queued_entries_.end(), entries.begin(), entries.end());
   run_next_writer_task();
@@ -442,36 +449,56 @@ void Tablet::submit_queued_entries() {
   const size_t reserved_bytes = store_->estimate_block_bytes() + cost;
   owner_.reserve_apply_memory(reserved_bytes);
   fetch_later_entries();
+  if (!must_block_ && cost <= kMaxLeaderInlineBytes && !has_long_work_ && !summary_.running_work &&
+      !summary_.background_work && owner_.should_batch_apply()) {
+    ++running_work_count_;
+    auto result = std::make_unique<Result<AppliedBatch>>(AppliedBatch{std::move(entries)});
+    Result<AppliedBatch>& batch = *result;
+    return owner_.submit_small_apply(
+        [this, &batch] {
+          batch = apply_batch(state_, std::move(batch->entries), ApplyMode::kMustNotBlock);
+        },
+        [this, reserved_bytes, result = std::move(result)] {
+          finish_apply(std::move(*result), reserved_bytes);
+          finish_work();
+        });
+  }
   // The tablet's small writes and reads wait for each slice of long work.
   const bool is_bulk =
       has_bulk_entry && !has_long_work_ && entries.front().index > expedited_index_;
   submit_work(
       is_bulk ? TaskPriority::kLongScan : TaskPriority::kWrite,
       [this, entries = std::move(entries)] mutable -> Result<AppliedBatch> {
-        ASSIGN_OR_RETURN(AppliedBatch batch, apply_batch(state_, std::move(entries)));
+        ASSIGN_OR_RETURN(AppliedBatch batch,
+                         apply_batch(state_, std::move(entries), ApplyMode::kMayBlock));
         RETURN_IF_ERROR(state_.run_background_work(batch.deferred_results));
         return batch;
       },
       [this, reserved_bytes, is_light = !has_bulk_entry && !has_long_work_,
        start_time = environment_.get_loop().get_monotonic_time()](Result<AppliedBatch> batch) {
-        is_writer_busy_ = false;
         if (is_light) {
           environment_.get_governor().record_delay(
               DelaySignal::kApply, environment_.get_loop().get_monotonic_time() - start_time);
         }
-        if (!batch) report_failure(batch.error());
-        if (is_active()) {
-          const size_t applied_count = batch->results.size();
-          for (size_t index = 0; index < applied_count; ++index) {
-            finish_proposal(batch->entries[index], batch->results[index]);
-          }
-          finish_deferred_proposals(std::move(batch->deferred_results));
-          queued_entries_.prepend_range(std::span(batch->entries).subspan(applied_count));
-          publish_state();
-        }
-        owner_.release_apply_memory(reserved_bytes);
-        run_next_writer_task();
+        finish_apply(std::move(batch), reserved_bytes);
       });
+}
+
+void Tablet::finish_apply(Result<AppliedBatch> batch, size_t reserved_bytes) {
+  is_writer_busy_ = false;
+  if (!batch) report_failure(batch.error());
+  if (is_active()) {
+    const size_t applied_count = batch->results.size();
+    must_block_ = applied_count != batch->entries.size();
+    for (size_t index = 0; index < applied_count; ++index) {
+      finish_proposal(batch->entries[index], batch->results[index]);
+    }
+    finish_deferred_proposals(std::move(batch->deferred_results));
+    queued_entries_.prepend_range(std::span(batch->entries).subspan(applied_count));
+    publish_state();
+  }
+  owner_.release_apply_memory(reserved_bytes);
+  run_next_writer_task();
 }
 
 void Tablet::fetch_later_entries() {

@@ -17,6 +17,7 @@
 namespace nyala {
 
 class Tablet;
+struct AppliedBatch;
 
 /// What a tablet needs from its server. Called on the event loop.
 class TabletOwner {
@@ -45,14 +46,18 @@ class TabletOwner {
   virtual bool admit_long_slice(const Tablet& tablet) = 0;
   /// Runs `task` on the executor, with the CPU time that light reads and writes leave.
   virtual void submit_bulk_apply(Task task) = 0;
+  /// Called before a small apply. Returns whether it should use submit_small_apply.
+  virtual bool should_batch_apply() = 0;
+  /// Runs `work`, which does not block, on the executor, and then `on_done` on the event loop.
+  virtual void submit_small_apply(Task work, Task on_done) = 0;
 
  protected:
   ~TabletOwner() = default;
 };
 
 /// Decides which thread runs the TabletState. A few small entries apply on the event loop, without
-/// a hand-off. Large ones, and those that must read a file, apply on the executor, one task at a
-/// time, while later entries queue.
+/// a hand-off, or else in a task that other tablets share. Large ones, and those that must read a
+/// file, get a task of their own. A tablet has one task at a time, while later entries queue.
 ///
 /// Thread ownership: the event loop, except that open_state constructs it on the executor.
 class Tablet final : public StateMachine {
@@ -209,6 +214,8 @@ class Tablet final : public StateMachine {
   size_t apply_inline(std::span<const LogEntry> entries, size_t max_held_bytes);
   void run_next_writer_task();
   void submit_queued_entries();
+  void finish_apply(Result<AppliedBatch> batch, size_t reserved_bytes);
+  void finish_work();
   /// These two require !is_writer_busy_.
   void answer_recovery_steps();
   void submit_chunk_removal();
@@ -242,6 +249,8 @@ class Tablet final : public StateMachine {
   std::shared_ptr<const TabletDescriptor> descriptor_;
   StateSummary summary_;
   uint64_t applied_bytes_ = 0;
+  /// The last apply has stopped at the first of queued_entries_.
+  bool must_block_ = false;
   /// The previous summary had the same running_work.
   bool is_work_repeated_ = false;
   bool has_long_work_ = false;

@@ -90,6 +90,12 @@ using TabletCommand =
 /// At most this many bytes precede the operations of an encoded WriteCommand.
 inline constexpr size_t kMaxWriteHeaderBytes = 72;
 
+/// Returns the most bytes that an encoded TransactionCommand has besides its operations.
+inline size_t get_max_step_header_bytes(const TransactionHeader& header, const TabletStep& step) {
+  constexpr size_t kMaxFixedBytes = 144;
+  return kMaxFixedBytes + 16 * header.min_write_versions.size() + step.participants.get_size();
+}
+
 /// An entry from this size on is part of a load.
 inline constexpr size_t kMinBulkEntryBytes = 32 << 10;
 

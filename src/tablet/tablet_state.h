@@ -66,6 +66,8 @@ struct StateSummary {
   size_t unpurged_count = 0;
   /// A prepare, a reservation or staged chunks wait for a coordinator.
   bool has_open_transactions = false;
+  /// See TransactionTable::has_only_plain_prepares.
+  bool has_only_plain_prepares = true;
   bool has_executable_work = false;
   /// See TransactionTable::has_unwritten_chunk.
   bool has_unwritten_chunk = false;
@@ -151,6 +153,8 @@ class TabletState {
   void set_staged_work_allowed(bool is_allowed) { is_staged_work_allowed_ = is_allowed; }
   /// While false, an entry whose staged chunk cannot be written stays unapplied.
   void set_unwritten_chunks_allowed(bool is_allowed) { may_hold_unwritten_chunks_ = is_allowed; }
+  /// While false, the steps of transactions get no reply.
+  void set_has_proposals(bool has_proposals) { has_proposals_ = has_proposals; }
   /// Lets a dropped tablet resolve its transactions without memory or disk space. No further row is
   /// written. Snapshots that would include one never become complete, and results that may depend
   /// on one are kOutcomeUnknown. A producer's write and a vote of an earlier version's log give
@@ -227,7 +231,8 @@ class TabletState {
             discards_writes(),
             may_hold_unwritten_chunks_,
             transactions_.find_backlog(),
-            transactions_.find_early_dry_run()};
+            transactions_.find_early_dry_run(),
+            has_proposals_};
   }
   Result<void> apply_lease(const LeaseCommand& command, Timestamp timestamp);
   void update_history_policy();
@@ -255,6 +260,7 @@ class TabletState {
   bool has_staged_files_ = false;
   bool is_staged_work_allowed_ = true;
   bool may_hold_unwritten_chunks_ = true;
+  bool has_proposals_ = true;
   uint64_t staged_bytes_ = 0;
   LogIndex applied_index_;
   Term applied_term_;

@@ -89,10 +89,13 @@ Result<std::unique_ptr<StateMachine>> TabletRegistry::open_state(TabletId tablet
   return std::make_unique<Tablet>(environment_, *this, tablet_id, directory, std::move(state));
 }
 
-void TabletRegistry::add_tablet(Tablet& tablet) { tablets_[tablet.get_tablet_id()] = &tablet; }
+void TabletRegistry::add_tablet(Tablet& tablet) {
+  tablets_[tablet.get_tablet_id()] = tablet_index_[tablet.get_tablet_id()] = &tablet;
+}
 
 void TabletRegistry::remove_tablet(Tablet& tablet) {
   tablets_.erase(tablet.get_tablet_id());
+  tablet_index_.erase(tablet.get_tablet_id());
   long_work_.remove_tablet(tablet.get_tablet_id());
 }
 
@@ -102,8 +105,8 @@ void TabletRegistry::handle_long_work_change(Tablet& tablet) {
 }
 
 Tablet* TabletRegistry::find_tablet(TabletId tablet_id) {
-  const auto entry = tablets_.find(tablet_id);
-  return entry == tablets_.end() ? nullptr : entry->second;
+  const auto entry = tablet_index_.find(tablet_id);
+  return entry == tablet_index_.end() ? nullptr : entry->second;
 }
 
 void TabletRegistry::handle_schema_change(Tablet& tablet) {

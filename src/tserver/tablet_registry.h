@@ -2,10 +2,12 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 
 #include "tablet/tablet.h"
+#include "tserver/flow/apply_batcher.h"
 #include "tserver/flow/long_work_scheduler.h"
 #include "tserver/flow/memory_budget.h"
 #include "tserver/maintenance/unsaved_tablets.h"
@@ -19,7 +21,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   struct Callbacks {
     std::function<void(TabletId)> on_schema_change;
     /// See TabletOwner::handle_unresolved_state.
-    std::function<void(TabletId)> on_unresolved_state;
+    std::function<void(Tablet&)> on_unresolved_state;
     /// Runs before an apply while the write pressure is at least kFlushPressure.
     std::function<void()> on_write_pressure;
     /// Runs each time the write buffers have grown or shrunk by 1/64 of the memory limit.
@@ -46,9 +48,7 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   /// Returns null unless the replica is running.
   Tablet* find_tablet(TabletId tablet_id) override;
   void handle_schema_change(Tablet& tablet) override;
-  void handle_unresolved_state(Tablet& tablet) override {
-    callbacks_.on_unresolved_state(tablet.get_tablet_id());
-  }
+  void handle_unresolved_state(Tablet& tablet) override { callbacks_.on_unresolved_state(tablet); }
   bool admit_apply() override;
   void reserve_apply_memory(size_t size_bytes) override { reserved_apply_bytes_ += size_bytes; }
   void release_apply_memory(size_t size_bytes) override;
@@ -56,6 +56,10 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   void handle_long_work_change(Tablet& tablet) override;
   bool admit_long_slice(const Tablet& tablet) override { return long_work_.admit_slice(tablet); }
   void submit_bulk_apply(Task task) override { callbacks_.submit_bulk_apply(std::move(task)); }
+  bool should_batch_apply() override { return small_applies_.should_batch_apply(); }
+  void submit_small_apply(Task work, Task on_done) override {
+    small_applies_.submit_apply(std::move(work), std::move(on_done));
+  }
   bool request_split() override { return callbacks_.request_split(); }
 
   const absl::btree_map<TabletId, Tablet*>& get_tablets() const { return tablets_; }
@@ -86,6 +90,9 @@ class TabletRegistry final : public StateMachineFactory, public TabletOwner {
   TabletServerMetrics& metrics_;
   const Callbacks callbacks_;
   absl::btree_map<TabletId, Tablet*> tablets_;
+  /// The same, for lookups. Its order differs between runs.
+  absl::flat_hash_map<TabletId, Tablet*> tablet_index_;
+  ApplyBatcher small_applies_{environment_};
   UnsavedTablets unsaved_tablets_{environment_.get_file_system()};
   LongWorkScheduler long_work_{environment_,
                                std::bind_front(&TabletRegistry::get_write_pressure, this)};

@@ -316,10 +316,9 @@ class TabletServer final : public Server, public TabletService {
     work_scheduler_.submit_bulk_write(std::move(task));
   }
 
-  void handle_unresolved_state(TabletId tablet_id) {
-    resolver_->watch_tablet(tablet_id);
-    const Tablet* tablet = registry_.find_tablet(tablet_id);
-    if (tablet != nullptr && tablet->get_summary().split) splitter_->handle_split(tablet_id);
+  void handle_unresolved_state(Tablet& tablet) {
+    resolver_->watch_tablet(tablet);
+    if (tablet.get_summary().split) splitter_->handle_split(tablet.get_tablet_id());
   }
 
   /// Lets DDL finish although the deletion of the tablet waits for other tablets.

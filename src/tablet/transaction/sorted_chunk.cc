@@ -55,12 +55,13 @@ std::string_view SortedChunk::encode_rows(size_t first_row) {
   const size_t max_end_row = std::min(first_row + kMaxEncodedRowCount, rows_.size());
   size_t end_row = first_row;
   while (end_row < max_end_row && get_spec(end_row).data() == get_spec(first_row).data()) ++end_row;
-  operations_.clear();
-  ByteWriter writer(operations_);
+  thread_local std::string operations;
+  operations.clear();
+  ByteWriter writer(operations);
   writer.write_raw(get_spec(first_row));
   writer.write_varint(end_row - first_row);
   for (size_t row = first_row; row < end_row; ++row) writer.write_raw(get_encoded_row(rows_[row]));
-  return operations_;
+  return operations;
 }
 
 std::optional<RowRejection> SortedChunk::find_rejection(size_t row, RowOutcome outcome) const {

@@ -1,11 +1,11 @@
 // The rows of one chunk of a transaction, in the order in which a tablet checks and applies them.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
 
 #include <optional>
 #include <string>
-#include <vector>
 
 #include "protocol/transaction_protocol.h"
 
@@ -20,7 +20,8 @@ class SortedChunk {
   SortedChunk(SharedBytes groups, absl::FunctionRef<bool(std::string_view)> is_selected);
 
   size_t get_row_count() const { return rows_.size(); }
-  /// Returns the operations of a few rows from `first_row` on. They are valid until the next call.
+  /// Returns the operations of a few rows from `first_row` on. They are valid until the thread's
+  /// next call on any chunk.
   std::string_view encode_rows(size_t first_row);
   /// Returns the index that `row` had in `groups`.
   uint32_t get_original_index(size_t row) const { return rows_[row].original_index; }
@@ -53,9 +54,8 @@ class SortedChunk {
 
   SharedBytes groups_;
   /// Consecutive runs with equal specs have the same encoded_spec.data().
-  std::vector<Run> runs_;
-  std::vector<Row> rows_;
-  std::string operations_;
+  absl::InlinedVector<Run, 2> runs_;
+  absl::InlinedVector<Row, 4> rows_;
 };
 
 }  // namespace nyala

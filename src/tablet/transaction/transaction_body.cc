@@ -13,7 +13,7 @@ namespace nyala {
 namespace {
 
 TransactionBody::Chunk copy_chunk(const TabletStep& step) {
-  return {step.schema_version, SharedBytes(std::string(step.operations.get_view()))};
+  return {step.schema_version, copy_bytes(step.operations)};
 }
 
 TransactionBody::Chunk make_discarded_chunk(uint32_t schema_version, size_t size_bytes) {
@@ -21,6 +21,13 @@ TransactionBody::Chunk make_discarded_chunk(uint32_t schema_version, size_t size
 }
 
 }  // namespace
+
+SharedBytes copy_bytes(const SharedBytes& bytes) {
+  if (bytes.get_size() == 0) return {};
+  auto owner = std::make_shared_for_overwrite<char[]>(bytes.get_size());
+  const std::string_view view(owner.get(), bytes.get_view().copy(owner.get(), bytes.get_size()));
+  return {std::move(owner), view};
+}
 
 Error make_stale_rules_error(uint32_t schema_version) {
   return {

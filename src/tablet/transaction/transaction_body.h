@@ -1,6 +1,8 @@
 // The operations of one transaction on one tablet: their storage and their execution.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <optional>
 #include <vector>
 
@@ -44,9 +46,14 @@ struct ExecutionContext {
   WriteBacklog* backlog = nullptr;
   /// If set, it observes the writes to the store.
   EarlyDryRun* early_dry_run = nullptr;
+  /// If false, no request waits for the result of an entry.
+  bool has_proposals = true;
   /// Background work stops after about so many rows, since entries wait for it.
   mutable size_t remaining_row_count = SIZE_MAX;
 };
+
+/// Returns a copy that does not keep the owner of `bytes` in memory.
+SharedBytes copy_bytes(const SharedBytes& bytes);
 
 /// The error of a logged write whose `schema_version` is below min_logged_version.
 Error make_stale_rules_error(uint32_t schema_version);
@@ -97,7 +104,7 @@ struct TransactionBody {
   Result<bool> execute_chunk(const ExecutionContext& context, Timestamp timestamp,
                              TransactionReply& reply);
 
-  std::vector<Chunk> chunks;
+  absl::InlinedVector<Chunk, 1> chunks;
   uint32_t staged_chunk_count = 0;
   /// See TransactionHeader.
   uint64_t first_sequence = 0;

@@ -180,9 +180,9 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
   queue_.resume_parked_work(timestamp);
   if (record.is_executing &&
       (kind == TransactionStep::kCommit || kind == TransactionStep::kExecute)) {
-    record.waiting_indexes.push_back(index);
+    if (context.has_proposals) record.waiting_indexes.push_back(index);
     result->is_deferred = true;
-  } else {
+  } else if (context.has_proposals) {
     TransactionReply reply = record.reply;
     // Only a prepare learns the vote: the recovery must abort held work, and a commit follows the
     // yes of another replica, whose staging file this one may have lost.
@@ -245,6 +245,7 @@ Result<bool> TransactionTable::dispatch_step(const Step& step) {
       break;
     case TransactionStep::kFence:
       step.record.is_fenced = true;
+      last_fence_time_ = step.timestamp;
       if (step.is_open()) step.record.reply.state = kAborted;
       break;
     case TransactionStep::kForget:
@@ -439,7 +440,7 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
     return true;
   }
   remove_early_dry_run(step.get_coordinator_id());
-  step.record.participants = SharedBytes(std::string(step.tablet_step.participants.get_view()));
+  step.record.participants = copy_bytes(step.tablet_step.participants);
   queue_.remove_reservation(step.get_coordinator_id());
   queue_.add_prepared_work(step.timestamp, *std::move(work));
   return true;

@@ -1,6 +1,8 @@
 // A tablet's part in atomic commits: what each TransactionStep in its log means.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <map>
 #include <vector>
 
@@ -28,7 +30,7 @@ struct TransactionRecord {
   /// Its work is ordered or parked.
   bool is_executing = false;
   /// The entries whose reply follows the execution. Not saved, since proposals end with a process.
-  std::vector<LogIndex> waiting_indexes;
+  absl::InlinedVector<LogIndex, 2> waiting_indexes;
 };
 
 /// State that only a message can end. Without the coordinator, the tablet's leader must send it.
@@ -140,6 +142,11 @@ class TransactionTable {
   const WorkQueue& get_queue() const { return queue_; }
   /// Includes the commits whose attempt_time is below `commit_bound`.
   std::vector<UnresolvedTransaction> list_unresolved(Timestamp commit_bound) const;
+  /// True if list_unresolved has only prepares that have voted and are not fenced.
+  bool has_only_plain_prepares() const {
+    return queue_.get_reservations().empty() && staged_bodies_.empty() &&
+           abort_search_ == nullptr && queue_.get_first_undecided_time() > last_fence_time_;
+  }
   /// The number of commits that other participants may still ask about.
   size_t get_unpurged_count() const { return unpurged_count_; }
   bool has_staged_chunks() const { return !staged_bodies_.empty(); }
@@ -223,6 +230,8 @@ class TransactionTable {
   Timestamp close_time_ = kMaxTimestamp;
   size_t unpurged_count_ = 0;
   Timestamp next_sweep_time_;
+  /// Not saved.
+  Timestamp last_fence_time_;
 };
 
 /// The error of work that a closed tablet rejects. It makes clients reload their routes.

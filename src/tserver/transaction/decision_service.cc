@@ -33,7 +33,7 @@ DecisionService::DecisionService(const CommandTarget& target, RpcServer& rpc_ser
 
 Result<void> DecisionService::accept_request(RpcMethod method, const TransactionRequest& request) {
   const TransactionHeader& header = request.header;
-  RETURN_IF_ERROR(validate_step_method(method, request));
+  RETURN_IF_ERROR(validate_step_request(method, request));
   for (const TabletStep& step : request.steps) {
     if (step.operations.get_size() == 0) continue;
     RETURN_IF_ERROR(ReadWriteSet::decode_read_write_set(step.operations.get_view()));
@@ -107,10 +107,13 @@ void DecisionService::handle_request(RpcMethod method, const SharedBytes& encode
                            });
   };
   const auto batch = create_step_batch(target_, *request, std::move(send_response));
+  // No replica reads the tablet ID in an entry.
+  const SharedBytes shared_payload = encode_command(TransactionCommand{request->header});
   for (const TabletStep& step : request->steps) {
     batch->propose_command(
         step.tablet_id,
         [&](const Tablet&) -> Result<SharedBytes> {
+          if (step.operations.get_size() == 0) return shared_payload;
           return encode_command(TransactionCommand{request->header, step});
         },
         ProposalClass::kReserved);
@@ -132,6 +135,8 @@ std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
                      on_response =
                          std::move(on_response)](std::vector<CommandReply> results) mutable {
     TransactionResponse response{.server_clock = host.read_clock()};
+    response.tablets.reserve(results.size());
+    response.replies.reserve(results.size());
     for (const auto& [tablet_id, result] : std::views::zip(tablet_ids, results)) {
       // A tablet is deleted only after its transactions have resolved, like one that forgot
       // them. A step that this server has logged may have taken effect before that.
@@ -155,7 +160,15 @@ std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
                                                       std::move(on_results));
 }
 
-Result<void> validate_step_method(RpcMethod method, const TransactionRequest& request) {
+Result<void> validate_step_request(RpcMethod method, const TransactionRequest& request) {
+  if (request.header.step == TransactionStep::kPrepare && !request.header.is_decided_in_catalog) {
+    // All lists but the home's are equal.
+    std::optional<std::string_view> valid_list;
+    for (const TabletStep& step : request.steps) {
+      if (std::exchange(valid_list, step.participants.get_view()) != step.participants.get_view())
+        RETURN_IF_ERROR(decode_message<ParticipantList>(step.participants));
+    }
+  }
   if (get_step_method(request.header) == method &&
       (method == kCatalogPrepareMethod ||
        std::ranges::none_of(request.steps, &TabletStep::is_removed_by_commit))) {

@@ -29,8 +29,8 @@ std::shared_ptr<CommandBatch<CommandReply>> create_step_batch(
     const CommandTarget& target, const TransactionRequest& request,
     std::move_only_function<void(const TransactionResponse&)> on_response);
 
-/// The method determines the role that a step requires.
-Result<void> validate_step_method(RpcMethod method, const TransactionRequest& request);
+/// Checks the participants, and the method, which determines the role that a step requires.
+Result<void> validate_step_request(RpcMethod method, const TransactionRequest& request);
 
 uint64_t count_applied_rows(const TransactionResponse& response);
 

@@ -13,6 +13,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kPollInterval = 20ms;
+/// Replaces it while a tablet has only prepares that are too recent to be due.
+constexpr Duration kSampleInterval = 50ms;
 /// The home usually finishes within this time, which spares it a request from each participant.
 constexpr Duration kHomeHeadStart = 250ms;
 /// A coordinator's next attempt ends the earlier commit without a message. This is the wait for it.
@@ -32,6 +34,11 @@ constexpr size_t kMaxPingCount = 1 << 16;
 
 bool is_closed(const StateSummary& summary) { return summary.close_time != kMaxTimestamp; }
 
+/// True if only a leader has to act, and only after kCoordinatorTimeout.
+bool has_only_plain_prepares(const StateSummary& summary) {
+  return summary.has_only_plain_prepares && !is_closed(summary);
+}
+
 bool is_drained(const StateSummary& summary) {
   return summary.first_undecided_time == kMaxTimestamp && summary.unpurged_count == 0;
 }
@@ -49,10 +56,21 @@ TransactionResolver::TransactionResolver(Environment& environment, const Command
       master_addresses_(std::move(master_addresses)),
       rpc_server_(rpc_server) {}
 
-void TransactionResolver::watch_tablet(TabletId tablet_id) {
-  watched_tablets_.try_emplace(tablet_id);
-  if (std::exchange(is_timer_running_, true)) return;
-  target_.loop.start_timer(kPollInterval, [this] { poll_tablets(); });
+void TransactionResolver::watch_tablet(const Tablet& tablet) {
+  // A follower that becomes the leader applies another entry.
+  if (!has_only_plain_prepares(tablet.get_summary()) ||
+      (tablet.get_replica().is_leader() && !watched_ids_.contains(tablet.get_tablet_id()))) {
+    start_polling(tablet.get_tablet_id());
+  }
+}
+
+TransactionResolver::WatchedTablet& TransactionResolver::start_polling(TabletId tablet_id) {
+  if (!std::exchange(is_timer_running_, true))
+    target_.loop.start_timer(kPollInterval, [this] { poll_tablets(); });
+  watched_ids_.insert(tablet_id);
+  WatchedTablet& watched = watched_tablets_[tablet_id];
+  watched.next_poll_time = {};
+  return watched;
 }
 
 void TransactionResolver::record_ping(const TransactionHeader& header) {
@@ -78,22 +96,30 @@ void TransactionResolver::drain_tablet(TabletId tablet_id, Task on_drained) {
                             encode_command(CloseCommand{}), ProposalClass::kReserved,
                             [](const Result<void>&) {});
   }
-  watch_tablet(tablet_id);
-  WatchedTablet& watched = watched_tablets_[tablet_id];
+  WatchedTablet& watched = start_polling(tablet_id);
   watched.on_drained = std::move(on_drained);
   watched.drain_deadline = target_.loop.get_monotonic_time() + kMaxDrainWait;
 }
 
 void TransactionResolver::poll_tablets() {
+  const MonotonicTime now = target_.loop.get_monotonic_time();
+  const bool inspects_all = environment_.should_inject_fault("tserver.resolve_early");
   for (auto entry = watched_tablets_.begin(); entry != watched_tablets_.end();) {
-    entry =
-        poll_tablet(entry->first, entry->second) ? std::next(entry) : watched_tablets_.erase(entry);
+    auto& [tablet_id, watched] = *entry;
+    if ((now < watched.next_poll_time && !inspects_all) ||
+        poll_tablet(tablet_id, watched, now, inspects_all)) {
+      ++entry;
+    } else {
+      watched_ids_.erase(tablet_id);
+      entry = watched_tablets_.erase(entry);
+    }
   }
   is_timer_running_ = !watched_tablets_.empty();
   if (is_timer_running_) target_.loop.start_timer(kPollInterval, [this] { poll_tablets(); });
 }
 
-bool TransactionResolver::poll_tablet(TabletId tablet_id, WatchedTablet& watched) {
+bool TransactionResolver::poll_tablet(TabletId tablet_id, WatchedTablet& watched, MonotonicTime now,
+                                      bool must_inspect) {
   Tablet* tablet = target_.registry.find_tablet(tablet_id);
   if (tablet == nullptr) return false;
   const StateSummary& summary = tablet->get_summary();
@@ -101,16 +127,34 @@ bool TransactionResolver::poll_tablet(TabletId tablet_id, WatchedTablet& watched
     if (watched.on_drained) target_.loop.post_task(std::move(watched.on_drained));
     return false;
   }
-  if (target_.loop.get_monotonic_time() > watched.drain_deadline) watched.on_drained = nullptr;
+  if (now > watched.drain_deadline) watched.on_drained = nullptr;
   if (!summary.has_open_transactions && !is_closed(summary)) return watched.on_drained != nullptr;
   tablet->fetch_later_entries();
   // A new leader may be in the dry run of its predecessor's prepare.
-  if (tablet->has_applied_earlier_terms() ||
-      (summary.abort_search_index && tablet->get_replica().is_leader())) {
-    inspect_tablet(*tablet, is_closed(summary) ? kMaxTimestamp : Timestamp{});
-  } else {
-    watched.activities.clear();
+  const bool is_leader = tablet->get_replica().is_leader();
+  const bool can_wait = has_only_plain_prepares(summary) && !watched.on_drained;
+  std::vector<Sample>& samples = watched.samples;
+  if (!tablet->has_applied_earlier_terms() && !(summary.abort_search_index && is_leader)) {
+    samples.clear();
+    watched.dry_run_start.reset();
+    return is_leader || !can_wait;
   }
+  const Sample sample{now, summary.applied_index, summary.log_time};
+  if (samples.empty() || samples.back().applied_index < sample.applied_index)
+    samples.push_back(sample);
+  if (summary.abort_search_index &&
+      (!watched.dry_run_start || watched.dry_run_start->applied_index != sample.applied_index)) {
+    watched.dry_run_start = sample;
+  }
+  if (can_wait && !must_inspect) {
+    samples.erase(samples.begin(), std::ranges::lower_bound(samples, summary.first_undecided_time,
+                                                            {}, &Sample::log_time));
+    if (samples.empty() || now - samples.front().time + kSampleInterval < kCoordinatorTimeout) {
+      watched.next_poll_time = now + kSampleInterval;
+      return true;
+    }
+  }
+  inspect_tablet(*tablet, is_closed(summary) ? kMaxTimestamp : Timestamp{});
   return true;
 }
 
@@ -142,21 +186,29 @@ void TransactionResolver::handle_unresolved(
   if (tablet == nullptr) return;
   const MonotonicTime now = target_.loop.get_monotonic_time();
   const auto watched = watched_tablets_.find(tablet_id);
-  std::map<ClientId, Activity> activities;
+  std::vector<Sample> samples;
+  MonotonicTime dry_run_start_time = now;
+  if (watched != watched_tablets_.end()) {
+    samples = std::exchange(watched->second.samples, {});
+    const std::optional<Sample>& start = watched->second.dry_run_start;
+    if (start && start->applied_index == tablet->get_summary().applied_index)
+      dry_run_start_time = start->time;
+  }
+  std::set<size_t> used_sample_indexes;
   for (const UnresolvedTransaction& transaction : transactions) {
     if (transaction.kind != Kind::kChecking && !tablet->has_applied_earlier_terms()) continue;
-    Activity activity{transaction.last_index, now};
-    if (transaction.kind != Kind::kCommitted && watched != watched_tablets_.end()) {
-      const auto known = watched->second.activities.find(transaction.id.coordinator_id);
-      if (known != watched->second.activities.end() &&
-          known->second.last_index == activity.last_index) {
-        activity = known->second;
-      }
-      activities[transaction.id.coordinator_id] = activity;
+    const auto sample =
+        std::ranges::lower_bound(samples, transaction.last_index, {}, &Sample::applied_index);
+    MonotonicTime last_time = now;
+    if (transaction.kind == Kind::kChecking) {
+      last_time = dry_run_start_time;
+    } else if (sample != samples.end()) {
+      last_time = sample->time;
+      used_sample_indexes.insert(sample - samples.begin());
     }
-    if (is_due(*tablet, transaction, activity.last_time)) start_recovery(*tablet, transaction);
+    if (is_due(*tablet, transaction, last_time)) start_recovery(*tablet, transaction);
   }
-  if (watched != watched_tablets_.end()) watched->second.activities = std::move(activities);
+  for (const size_t index : used_sample_indexes) watched->second.samples.push_back(samples[index]);
 }
 
 bool TransactionResolver::is_due(const Tablet& tablet, const UnresolvedTransaction& transaction,
@@ -171,7 +223,9 @@ bool TransactionResolver::is_due(const Tablet& tablet, const UnresolvedTransacti
   const Duration idle_duration = target_.loop.get_monotonic_time() - last_time;
   if (transaction.kind == Kind::kStaged) return idle_duration > kStagingTimeout;
   if (transaction.kind == Kind::kReserved) return idle_duration > kCoordinatorTimeout;
-  if (environment_.should_inject_fault("tserver.resolve_early")) return true;
+  // Real timeouts grow with the attempts, so the injected ones must not end all of them either.
+  if (transaction.id.sequence % 2 == 0 && environment_.should_inject_fault("tserver.resolve_early"))
+    return true;
   const auto factor = static_cast<int64_t>(
       std::clamp<uint64_t>(transaction.earlier_attempt_count, 1, kMaxDryRunTimeoutFactor));
   const Duration timeout = transaction.kind == Kind::kChecking

@@ -1,6 +1,8 @@
 // Ends the transactions whose coordinator has failed, and those of tablets that are being deleted.
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -19,7 +21,7 @@ class TransactionResolver {
                       std::vector<Address> master_addresses, const RpcServer& rpc_server);
 
   /// See TabletOwner::handle_unresolved_state.
-  void watch_tablet(TabletId tablet_id);
+  void watch_tablet(const Tablet& tablet);
   void record_ping(const TransactionHeader& header);
   /// Call it about once a second. Lets the records of old commits expire.
   void poll_commits();
@@ -32,9 +34,11 @@ class TransactionResolver {
   /// The last element is true for the release of keys or chunks, which can wait behind a dry run.
   using Key = std::tuple<TabletId, ClientId, bool>;
 
-  struct Activity {
-    LogIndex last_index;
-    MonotonicTime last_time;
+  /// The tablet's log position at a time when this server led it.
+  struct Sample {
+    MonotonicTime time;
+    LogIndex applied_index;
+    Timestamp log_time;
   };
 
   struct Ping {
@@ -44,14 +48,21 @@ class TransactionResolver {
   };
 
   struct WatchedTablet {
-    std::map<ClientId, Activity> activities;
+    /// In ascending order. The first one that includes a step tells since when its coordinator has
+    /// been idle.
+    std::vector<Sample> samples;
+    /// The first one during the dry run of the entry after its applied_index.
+    std::optional<Sample> dry_run_start;
+    MonotonicTime next_poll_time;
     Task on_drained;
     MonotonicTime drain_deadline;
   };
 
+  WatchedTablet& start_polling(TabletId tablet_id);
   void poll_tablets();
   /// Returns false if the tablet need not be watched any more.
-  bool poll_tablet(TabletId tablet_id, WatchedTablet& watched);
+  bool poll_tablet(TabletId tablet_id, WatchedTablet& watched, MonotonicTime now,
+                   bool must_inspect);
   void inspect_tablet(Tablet& tablet, Timestamp commit_bound);
   void handle_unresolved(TabletId tablet_id,
                          const std::vector<UnresolvedTransaction>& transactions);
@@ -67,6 +78,8 @@ class TransactionResolver {
   const RpcServer& rpc_server_;
 
   std::map<TabletId, WatchedTablet> watched_tablets_;
+  /// Its keys, for the lookup after each apply.
+  absl::flat_hash_set<TabletId> watched_ids_;
   bool is_timer_running_ = false;
   std::map<TransactionId, Ping> pings_;
   MonotonicTime next_commit_poll_time_;

@@ -1,5 +1,6 @@
 #include "tserver/write/received_write.h"
 
+#include "common/check.h"
 #include "exec/plan/feature_checks.h"
 #include "tablet/tablet_command.h"
 #include "tablet/transaction/transaction_body.h"
@@ -47,11 +48,8 @@ Result<void> validate_returned_row(const Schema& schema, const TransactionHeader
 Result<void> append_step(std::string& output, const TabletDescriptor& descriptor,
                          const VersionGate& gate, const TransactionHeader& header, TabletStep step,
                          size_t max_mark_bytes) {
-  if (header.step == TransactionStep::kPrepare && !header.is_decided_in_catalog) {
-    RETURN_IF_ERROR(decode_message<ParticipantList>(step.participants));
-  } else {
+  if (header.step != TransactionStep::kPrepare || header.is_decided_in_catalog)
     step.participants = {};
-  }
   RETURN_IF_ERROR(check_schema_version(descriptor, step.tablet_id, step.schema_version));
   for (ByteReader reader(step.operations.get_view()); !reader.is_at_end();) {
     const OperationGroup group = read_group(reader);
@@ -157,7 +155,7 @@ Result<SharedBytes> ReceivedWrite::make_compressed_payload(
 PayloadBuilder::PayloadBuilder(ReceivedWrite& write) : write_(write) {
   size_t size_bytes = 0;
   for (size_t index = 0; index < write.get_command_count(); ++index) {
-    if (is_shared(index)) size_bytes += kMaxWriteHeaderBytes + write.get_operations(index).size();
+    if (is_shared(index)) size_bytes += get_max_payload_bytes(index);
   }
   shared_payloads_->reserve(size_bytes);
 }
@@ -166,9 +164,16 @@ bool PayloadBuilder::is_prepared(size_t index) const {
   return !write_.payloads.empty() && write_.payloads[index];
 }
 
+size_t PayloadBuilder::get_max_payload_bytes(size_t index) const {
+  const auto* transaction = std::get_if<TransactionRequest>(&write_.request);
+  return write_.get_operations(index).size() +
+         (transaction != nullptr
+              ? get_max_step_header_bytes(transaction->header, transaction->steps[index])
+              : kMaxWriteHeaderBytes);
+}
+
 bool PayloadBuilder::is_shared(size_t index) const {
-  return std::holds_alternative<WriteRequest>(write_.request) && !is_prepared(index) &&
-         write_.get_operations(index).size() < kMaxSharedBytes;
+  return !is_prepared(index) && get_max_payload_bytes(index) < kMaxSharedBytes;
 }
 
 Result<SharedBytes> PayloadBuilder::make_payload(size_t index, const TabletDescriptor& descriptor) {
@@ -176,6 +181,8 @@ Result<SharedBytes> PayloadBuilder::make_payload(size_t index, const TabletDescr
   const auto output = is_shared(index) ? shared_payloads_ : std::make_shared<std::string>();
   const size_t offset = output->size();
   RETURN_IF_ERROR(write_.append_payload(*output, index, descriptor));
+  NYALA_CHECK(output->size() - offset <= get_max_payload_bytes(index), "size={}",
+              output->size() - offset);
   return SharedBytes(output, std::string_view(*output).substr(offset));
 }
 

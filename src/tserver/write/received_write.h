@@ -58,6 +58,7 @@ class PayloadBuilder {
 
  private:
   bool is_prepared(size_t index) const;
+  size_t get_max_payload_bytes(size_t index) const;
   bool is_shared(size_t index) const;
 
   ReceivedWrite& write_;

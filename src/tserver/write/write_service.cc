@@ -69,7 +69,7 @@ void WriteService::handle_request(RpcMethod method, const SharedBytes& encoded,
   Result<Request> request = decode_message<Request>(encoded.make_slice(reader.get_remaining()));
   if (!request) return responder.send_error(request.error());
   if constexpr (std::same_as<Request, TransactionRequest>) {
-    if (const Result<void> valid = validate_step_method(method, *request); !valid) {
+    if (const Result<void> valid = validate_step_request(method, *request); !valid) {
       return responder.send_error(valid.error());
     }
   }
