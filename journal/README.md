@@ -23,6 +23,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [One pass over all tablets](design/catalog-reconciliation.md)
 - [Named consumers of changes](design/change-consumers.md)
 - [Scans of the changes between two timestamps](design/change-scans.md)
+- [The cost of a commit over 1,000 tablets](design/cheap-commit-entries.md)
 - [The client's requests: failure detection, ordering and the single-round read](design/client-requests.md)
 - [Views in the client instead of the servers](design/client-views.md)
 - [Cluster time](design/cluster-time.md)

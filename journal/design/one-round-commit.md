@@ -1,40 +1,9 @@
 # Committing in one durable round
 
-This is a design with a model. Nothing of it is built.
-
 ## Problem
 
-A SQL batch takes five round trips: a fetch, the prepares and the commits. At 3 ms that is 24 ms against 13 for a native batch, and it meets the slowest leader twice. Each tablet also logs two entries, so that a batch over 1,000 tablets per server reaches a seventh of the native rate.
-
-## Protocol
-
-The coordinator already promises a [minimum commit time](minimum-commit-time.md) m in most prepares. A vote is *timely* if it is a yes, its prepare timestamp is at most m, and the prepare has the new flag `commits_implicitly`. Any other yes is *late*.
-
-**An attempt has committed at m once all its votes are timely.** The timestamp is known beforehand, so a recovery needs only the kind of each vote.
-
-| The coordinator has | It does |
-|---|---|
-| Only timely votes, and m is issued | Answers the client, and sends `kCommit` at once without waiting |
-| Only yes votes, one of them late | Today's commit, at the greatest prepare timestamp. It answers after the execution |
-| A no, a timeout or a cancellation | Sends `kAbort`. It reports "no effect" only once a tablet has logged that or voted no, and otherwise `OUTCOME_UNKNOWN` |
-
-| Entry | An unfenced tablet | A fenced tablet |
-|---|---|---|
-| The coordinator's `kCommit` | Applies it | Ignores it, as today |
-| The coordinator's `kAbort` | Applies it, which retracts its vote | **Ignores it, unless it is the home** |
-| `kForceCommit`, and a new `kForceAbort` | Applies it | Applies it |
-
-The home recovers as today. It fences itself and then the others, and a fence aborts an attempt that has no vote. Each reply now also says whether the vote was timely.
-
-| The replies | The decision |
-|---|---|
-| One has committed | Commit, at that timestamp |
-| One has aborted, or has no record | Abort |
-| All are timely | Fetch until m is issued, and commit at m |
-| All are yes, and one is late | Abort |
-| One is missing | None |
-
-The home logs the decision, and sends the one that its log holds. The other participants only ask the home. A commit's record stays until all have the decision, and a coordinator ID is idle only after that, so a session uses two IDs in turn.
+A SQL batch took five round trips: a fetch, the prepares and the commits. At 3 ms that was 24 ms against 13 for a native batch, and it met the slowest leader twice.
+[The manual](../../docs/internals/transactions.md#one-round) has the protocol that was built, and [another entry](cheap-commit-entries.md) the work on throughput.
 
 ## The model
 
@@ -43,7 +12,7 @@ the client's result is true, and no state without a further step has an undecide
 
 | Change | Result |
 |---|---|
-| A fenced participant applies the coordinator's abort | The recovery has counted that vote, and commits |
+| A pinned participant applies the coordinator's abort, or a recovery commits without pinning | The recovery has counted that vote, and commits |
 | A fenced tablet applies the coordinator's commit | The recovery has seen a late vote, and aborts |
 | The client is answered after a late vote | The recovery aborts |
 | A commit's record expires early | Another participant takes that for an abort |
@@ -52,33 +21,50 @@ the client's result is true, and no state without a further step has an undecide
 
 The model has no timestamps, splits or lost home. It takes a tablet for a linearizable log.
 
-## What the model leaves to the code
+## Changes from the first design
 
-- **A vote must be a function of the log.** A replica may skip a dry run today, and answer a fence before it has ended. So the flag is only for prepares that promise m, which excludes staged chunks, marks and DDL, and that have fewer than 10,000 checked rows. A fence of such a prepare gets no early reply, and a held no counts as an abort.
-- **Row counts.** An early answer needs the outcomes without the execution. An upsert without a guard always counts, and a checked row whose key is locked has its dry run's outcome. So does a shared increment of an existing row. For a guarded upsert whose count the client sees, the coordinator waits for the commit's reply: four round trips, because the gateway still sends it without the second fetch.
-- **Later requests.** A read after the answer has a snapshot above m, and waits for the decision like any other. So does a write. A checked write of the same key would conflict, so a prepare must carry its client's decisions that are still unacknowledged.
-- **One entry per server.** The leader need not propose a decision at once. It adds it to the tablet's next entry, or logs it alone after 1 ms or when a read waits. That removes the second entry from a busy tablet, and is the larger gain in throughput.
-- **Versions.** The coordinator sets the flag only at cluster version 8, and `kAbort` keeps today's meaning for attempts without it.
+| First design | Built | Why |
+|---|---|---|
+| A fenced participant ignores the coordinator's abort | Only a pinned one does, and a recovery pins only after all have answered with timely votes | The first design added a case of blocking: the home waits for an unavailable participant, loses its own majority, and the returning coordinator cannot release the healthy ones. The pin costs a recovery one more round |
+| A tablet that is declared lost counts as timely. Prepares carry the number of participants, and a failure needs two logged aborts | It counts as a no, and tables with one replica take two rounds | A deleted tablet may also be a dropped one that never voted, which only the masters could tell. Its rows of that commit are lost anyway. The others lose theirs only if the coordinator also died between its answer and its next message |
+| A new step for a recovery's abort | A flag on the coordinator's | Recoveries, logs and older steps keep their meaning |
+| A prepare carries its client's unacknowledged decisions | Not needed | The commit precedes the next prepare on the same connection. 200 commits that each checked the rows of the previous one had no conflict |
+| The decision rides on the tablet's next entry | [Not built](cheap-commit-entries.md#decisions-that-ride-on-the-next-entry) | A reader would wait longer, for at most a seventh of the loop's time |
+
+## What the model left to the code
+
+- **A vote must be a function of the log.** A replica skips a dry run if a later entry aborts it, so that search follows pins too. The pin must not depend on the vote: a first version pinned only timely ones, and a replica that skipped
+  would have applied an earlier abort than the others. A first fence may still be answered during a dry run, as "perhaps timely". The pin is not. A dropped tablet on a full disk, which checks no rows, refuses it.
+- **The coordinator can learn of a commit while it aborts.** A repeated prepare or an abort may be answered with "committed". It used to take any such reply for a fence and to try again, which would now apply the rows twice.
+- **A truncated table answers nothing.** If every tablet is deleted, no abort can be logged. The coordinator therefore counts the requests that may have prepared each tablet, and knows the outcome if one has none.
+- **A blocking client does not run between calls.** It writes the commit before it returns, but could not repeat it to a new leader, whose reads would then wait for the recovery. So the early answer is an option. A gateway's session runs its client until
+  the next request arrives, and before any statement but a write. Ingest uses it only while it has a backlog. A write that computes for long directly after such a commit is the remaining gap.
 
 ## Blocking
 
-| Failure | Today | With one round |
+| Failure | Two rounds | One round |
 |---|---|---|
-| A participant has no majority, and the coordinator runs | It aborts after 1 s | The same: any other tablet logs the retraction |
-| The coordinator is lost | The home decides | The same, but it usually commits |
+| A participant has no majority, and the coordinator runs | It aborts after 1 s | The same: any other tablet logs the abort |
+| The coordinator is lost | The home decides | The same, but it commits if all have voted in time |
 | The coordinator and a participant are lost, and no other has a decision or lacks a vote | Blocked | Blocked. The window is the same, because the decision is sent at once |
-| The home has fenced the others and then lost its majority, and the coordinator returns without a decision | It aborts | Blocked until the home is back |
+| The home has fenced the others and lost its majority, and the coordinator returns while a vote is missing | It aborts | The same |
+| The same, but every tablet has voted yes | Blocked if it sends the commit, and released if it has already timed out | Blocked, if the home was lost between its pins and its decision |
 
-The last row is new, and needs a coordinator that stalls for 0.7 s as well as the loss of the home. It disappears if a fence first asks the coordinator's host whether the attempt is still running, or if the home fences the others only after 1 s more, when a live coordinator has aborted.
-Neither narrows the third row, which needs the decision in a group of its own, and so the second round again.
+## Row counts
 
-When an operator declares a participant lost, the recovery counts it as timely, so that an acknowledged commit survives on the other tablets. The model shows that a reported failure then needs two tablets that have logged the abort.
-The coordinator therefore waits for all aborts during its second of grace, as today, and accepts a single one only after that. If the home is lost, the survivors cannot tell a participant without a vote from any other tablet.
-So each prepare must carry the number of participants, and they commit if all but the home are timely.
+A guarded upsert, a blind `UPDATE` and `ON CONFLICT DO NOTHING` report a count that depends on the other commits below m, so they still wait for the execution. That includes the benchmark's batches.
+
+| Option | Why not |
+|---|---|
+| Lock their keys, and take the dry run's outcomes | Streams with shared hot keys would conflict |
+| Predict the outcomes on each tablet that has no other work on those keys | With skewed keys, a batch of 1,000 rows shares some with the batches in flight, and would still wait for most servers. Not measured |
+| A leader executes a known decision before it is logged | Conflicts, parked writes and the bounds of increments all depend on the position of the decision in the log. It would save a sync, but not the second visit of the slowest leader |
 
 ## Rejected
 
 | Option | Why not |
 |---|---|
 | The commit timestamp is the greatest prepare timestamp | It is unknown once a participant is lost, and two recoveries could choose different ones |
-| The coordinator never aborts after it has sent all prepares | One participant without a majority would block all others, which today takes two failures |
+| The coordinator never aborts after it has sent all prepares | One participant without a majority would block all others, which takes two failures |
+| A thread of each session repeats the commit | It cannot know what the session's own loop has received, so it would repeat every commit of an idle session |
+| A new leader asks the home for its undecided prepares at once | A fence aborts the attempts that are still voting, which is when takeovers happen |

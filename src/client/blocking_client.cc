@@ -85,6 +85,16 @@ class BlockingClient::Impl {
     run_loop([] { return true; }, false);
   }
 
+  bool has_undelivered_commits() { return !get_context().deliveries.is_empty(); }
+
+  void deliver_commits(Duration timeout) {
+    if (!has_undelivered_commits()) return;
+    get_context().scheduler.resume_time();
+    environment_->get_loop().run_until([this] { return !has_undelivered_commits(); }, timeout);
+    get_context().scheduler.suspend_time();
+    last_run_time_ = environment_->get_loop().get_monotonic_time();
+  }
+
   /// Waits for `is_done`. After an interrupt, `cancel_work` must make it true.
   void wait_or_cancel(const std::function<bool()>& is_done,
                       const std::function<void()>& cancel_work) {
@@ -166,8 +176,16 @@ BlockingClient::BlockingClient(std::unique_ptr<Impl> impl) : impl_(std::move(imp
 
 BlockingClient::~BlockingClient() {
   // A forked child lacks the threads, and shares the descriptors with its parent.
-  if (impl_->is_inherited()) std::ignore = impl_.release();
+  if (impl_->is_inherited()) {
+    std::ignore = impl_.release();
+  } else {
+    deliver_commits();
+  }
 }
+
+bool BlockingClient::has_undelivered_commits() const { return impl_->has_undelivered_commits(); }
+
+void BlockingClient::deliver_commits(Duration timeout) { impl_->deliver_commits(timeout); }
 
 Result<void> BlockingClient::create_consumer(TableHandle table, std::string name,
                                              std::chrono::milliseconds retention) {

@@ -67,6 +67,11 @@ class BlockingClient {
                           OutcomeSet allowed_outcomes = kSuccessfulOutcomes);
   Result<void> stage_writes(Transaction& transaction);
   Result<CommitResult> commit_writes(Transaction& transaction, CommitOptions options = {});
+  /// True until the tablets know of each commit that has returned early. See OutcomeDetail.
+  bool has_undelivered_commits() const;
+  /// Waits for that, for at most `timeout`. Call it before the thread does anything else for long:
+  /// only a call repeats a message that a new leader lacks, and its reads otherwise wait a second.
+  void deliver_commits(Duration timeout = std::chrono::seconds(1));
 
   Result<Snapshot> get_latest_snapshot(std::span<const SnapshotTarget> targets);
   std::unique_ptr<Scanner> open_scanner(TableHandle table, ScanPlan plan, ScanOptions options = {});

@@ -110,6 +110,8 @@ struct ClientStatistics {
   uint64_t write_retry_count = 0;
   /// Attempts to commit a transaction that were aborted and repeated.
   uint64_t commit_retry_count = 0;
+  /// Commits that have returned before their execution. See OutcomeDetail.
+  uint64_t one_round_commit_count = 0;
   /// Tablets that a read reissued because their server was slow or unresponsive.
   uint64_t hedged_tablet_count = 0;
   /// Scans that started again, after waiting for admission by overloaded servers.

@@ -16,6 +16,7 @@
 #include "client/snapshot/cluster_clock.h"
 #include "client/snapshot/lease.h"
 #include "client/snapshot/timestamp_client.h"
+#include "client/transaction/commit_delivery.h"
 #include "client/transaction/vote_latency.h"
 #include "client/view/view_cache.h"
 #include "client/write/write_pipeline.h"
@@ -137,6 +138,7 @@ struct Context {
   std::function<std::unique_ptr<SnapshotLease>(LeaseDescription)> start_lease;
   /// The next attempt of each coordinator ID whose earlier attempts have all resolved.
   std::vector<TransactionId> idle_coordinators;
+  CommitDeliveries deliveries{*this};
   VoteLatency vote_latency;
   ViewCache views{*this};
   RoundPacer rounds{scheduler, servers};

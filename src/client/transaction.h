@@ -41,6 +41,18 @@ inline constexpr OutcomeSet kAppliedOutcomes{RowOutcome::kInserted, RowOutcome::
 using CatalogDecider =
     std::move_only_function<void(TransactionId id, Timestamp min_timestamp, Callback<Timestamp>)>;
 
+/// How much of the rows' outcomes a CommitResult must have. A commit of several tablets that needs
+/// no outcome from them returns once its prepares are durable, after 3 round trips instead of 5.
+/// The client then tells the tablets, whose reads wait for that. So its loop should keep running:
+/// see BlockingClient::deliver_commits.
+enum class OutcomeDetail : uint8_t {
+  kExact,
+  /// Any applied row may be reported as kUpdated.
+  kIsApplied,
+  /// CommitResult::outcome_counts and CommitResult::outcomes may be empty.
+  kNone,
+};
+
 struct CommitOptions {
   /// Excludes up to `max_timeout_extension` in which servers check or execute the transaction's
   /// rows.
@@ -82,6 +94,7 @@ struct CommitOptions {
   /// For locked tables, the snapshot at which the DDL has checked the sizes of their rows. The
   /// commit gives kConflict if a later write may have stored a value that counts toward them.
   std::map<TableId, Timestamp> row_size_check_times;
+  OutcomeDetail outcome_detail = OutcomeDetail::kExact;
 };
 
 /// A row whose outcome would not have been among the allowed ones.
@@ -137,7 +150,7 @@ class Transaction {
   /// an error, the transaction can only be cleared.
   virtual OperationId stage_writes(Callback<void> on_result) = 0;
 
-  /// Takes 3 round trips for one tablet and otherwise 5. Conflicts with other transactions are
+  /// Takes 3 round trips for one tablet and otherwise 3 or 5. Conflicts with other transactions are
   /// retried until the timeout. Every error but kOutcomeUnknown means that the transaction had no
   /// effect, kCancelled and kTimedOut included. Afterwards the object is empty and can be reused.
   virtual OperationId commit_writes(CommitOptions options, Callback<CommitResult> on_result) = 0;

@@ -85,6 +85,11 @@ void publish_master_addresses(const std::vector<Address>& addresses) {
   }
 }
 
+bool has_undelivered_commits() {
+  const BlockingClient* client = get_process_context().cluster.client;
+  return client != nullptr && client->has_undelivered_commits();
+}
+
 BlockingClient& get_backend_client() {
   BlockingClient*& client = get_process_context().cluster.client;
   if (client == nullptr) client = create_backend_client();

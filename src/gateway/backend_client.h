@@ -13,6 +13,8 @@ ConnectOptions make_direct_options();
 /// kCancelled when the statement is cancelled or times out, and get_or_throw then raises
 /// PostgreSQL's own error. Requires C++ mode.
 BlockingClient& get_backend_client();
+/// See BlockingClient. Creates no client, and raises no error.
+bool has_undelivered_commits();
 
 /// Lets every backend find these masters if the configured ones are gone. After a failure, the next
 /// call tries again.

@@ -292,7 +292,9 @@ Result<SinkResult> ChangeSink::attempt_commit(const ChangeBuffer& changes,
   const Token token = draw_token();
   for (const auto& [partition, position] : positions)
     RETURN_IF_ERROR(add_position_write(partition, /*is_guarded=*/true, token, &position));
-  const Result<CommitResult> result = client_->commit_writes(*transaction_);
+  const Result<CommitResult> result = client_->commit_writes(
+      *transaction_,
+      {.outcome_detail = has_backlog_ ? OutcomeDetail::kNone : OutcomeDetail::kExact});
   if (!result && result.error().code == ErrorCode::kOutcomeUnknown)
     return resolve_attempt(positions, token, result.error());
   RETURN_IF_ERROR(result);

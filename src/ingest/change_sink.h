@@ -90,6 +90,9 @@ class ChangeSink {
   /// for the tablets to accept `changes`. That takes one more round trip.
   Result<SinkResult> commit_changes(const ChangeBuffer& changes, const SourcePositions& positions,
                                     const TableHandle& unverified_table = nullptr);
+  /// While set, commit_changes may return before the tablets have its decision, for which their
+  /// reads wait. The caller must then soon call it again, or BlockingClient::deliver_commits.
+  void set_has_backlog(bool has_backlog) { has_backlog_ = has_backlog; }
   /// Commits the position of a claimed partition together with DDL. After an error, the outcome is
   /// unknown, and the partition must be claimed again.
   Result<void> commit_in_sql(const std::string& partition, const SourcePosition& position,
@@ -158,6 +161,7 @@ class ChangeSink {
   std::map<std::string, Token> claims_;
   /// Those that transaction_ writes.
   std::map<TableId, TableHandle> tables_;
+  bool has_backlog_ = false;
   bool has_staged_changes_ = false;
   MonotonicTime next_renewal_time_;
   std::optional<Error> staging_error_;

@@ -11,13 +11,25 @@ constexpr TransactionStep get_last_value(TransactionStep) {
 }
 constexpr TransactionState get_last_value(TransactionState) { return TransactionState::kUnknown; }
 
+/// Codes `flags` as the bits of one byte, the first in the lowest.
+void code_flags(auto& codec, auto&... flags) {
+  uint8_t bits = 0;
+  int index = 0;
+  ((bits |= static_cast<uint8_t>(flags << index++)), ...);
+  codec.code_fields(bits);
+  codec.require_condition(bits >> index == 0);
+  if constexpr (std::same_as<decltype(codec), FieldDecoder&>)
+    ((flags = (std::exchange(bits, bits >> 1) & 1) != 0), ...);
+}
+
 void visit_fields(auto& codec, MessageOf<TransactionId> auto& value) {
   codec.code_fields(value.coordinator_id, value.sequence);
 }
 void visit_fields(auto& codec, MessageOf<TransactionHeader> auto& value) {
   codec.code_fields(value.step, value.id, value.attempt_time, value.timestamp, value.first_sequence,
-                    value.reports_row_outcomes, value.is_decided_in_catalog,
-                    value.keeps_staged_chunks);
+                    value.reports_row_outcomes, value.is_decided_in_catalog);
+  code_flags(codec, value.keeps_staged_chunks, value.is_one_round);
+  codec.require_condition(!value.is_one_round || !value.is_decided_in_catalog);
   codec.require_condition(value.id.coordinator_id && value.id.sequence != 0);
   // Adding kRetryWindow must not overflow.
   codec.require_condition(value.attempt_time.value <= kMaxTimestamp.value / 2);
@@ -36,16 +48,11 @@ void visit_fields(auto& codec, MessageOf<RowRejection> auto& value) {
   codec.code_fields(value.batch_index, value.key, value.outcome);
 }
 void visit_fields(auto& codec, MessageOf<TransactionReply> auto& value) {
-  constexpr uint8_t kContendedFlag = 1;
-  constexpr uint8_t kReturnsRowFlag = 2;
-  uint8_t flags = (value.is_contended ? kContendedFlag : 0) |
-                  (value.returned_values.empty() ? 0 : kReturnsRowFlag);
-  codec.code_fields(value.state, value.timestamp, value.rejection, value.error, flags,
-                    value.outcome_counts, value.outcomes);
-  if constexpr (requires { value.is_contended = true; })
-    value.is_contended = (flags & kContendedFlag) != 0;
-  if ((flags & kReturnsRowFlag) != 0) codec.code_fields(value.returned_values);
-  codec.require_condition(flags <= (kContendedFlag | kReturnsRowFlag));
+  bool returns_row = !value.returned_values.empty();
+  codec.code_fields(value.state, value.timestamp, value.rejection, value.error);
+  code_flags(codec, value.is_contended, returns_row, value.is_timely, value.is_pinned);
+  codec.code_fields(value.outcome_counts, value.outcomes);
+  if (returns_row) codec.code_fields(value.returned_values);
   codec.require_condition(value.outcome_counts.size() <= OutcomeCounts::kOutcomeLimit);
 }
 

@@ -99,6 +99,11 @@ Result<void> validate_stale_group(const Schema& schema, const OperationGroup& gr
   return {};
 }
 
+bool lists_other_participants(const SharedBytes& participants) {
+  const auto list = decode_message<ParticipantList>(participants);
+  return list && list->participants.size() > 1;
+}
+
 NYALA_INSTANTIATE_MESSAGE(TransactionRequest);
 NYALA_INSTANTIATE_MESSAGE(TransactionResponse);
 NYALA_INSTANTIATE_MESSAGE(ParticipantList);

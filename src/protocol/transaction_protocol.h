@@ -25,9 +25,15 @@ inline constexpr RpcMethod kCatalogPrepareMethod{113};  ///< Requires PeerRole::
 inline constexpr Feature kCommutingIncrementsFeature{.version = 7, .name = "commuting increments"};
 /// OperationGroup::returned_columns.
 inline constexpr Feature kReturnedRowsFeature{.version = 7, .name = "rows returned by a commit"};
+/// TransactionHeader::is_one_round.
+inline constexpr Feature kOneRoundCommitFeature{.version = 7, .name = "commits in one round"};
 
 /// A tablet keeps TransactionReply::returned_values for retries, and rejects a row with more.
 inline constexpr size_t kMaxReturnedBytes = 16 << 10;
+
+/// A vote is not timely if TransactionHeader::min_commit_time is further ahead of its prepare, so
+/// that a recovery can always have that timestamp issued.
+inline constexpr Duration kMaxTimelyCommitDelay = std::chrono::milliseconds(200);
 
 /// A participant resolves a transaction whose coordinator has been unresponsive for this long.
 inline constexpr Duration kCoordinatorTimeout = std::chrono::milliseconds(700);
@@ -84,6 +90,10 @@ struct TransactionHeader {
   /// For kPrepare: the commit timestamp will not be lower, so earlier work and snapshots need not
   /// wait for the decision. It need not be issued yet. Zero if the operations have a MarkRequest.
   Timestamp min_commit_time;
+  /// For kPrepare: the attempt commits at min_commit_time if all votes are timely, unless a tablet
+  /// logs its abort. For kFence: pins the vote, except on the home. For kAbort: the votes may all
+  /// be timely, so a tablet ignores the step once its vote is pinned.
+  bool is_one_round = false;
 };
 
 constexpr RpcMethod get_step_method(const TransactionHeader& header) {
@@ -149,6 +159,11 @@ struct TransactionReply {
   bool is_contended = false;
   /// With is_contended, see WorkQueue::count_preceding_reservations. It is not saved or sent.
   uint8_t preceding_reservation_count = 0;
+  /// With kPrepared: the vote is a yes to a prepare with is_one_round, and min_commit_time is a
+  /// valid commit timestamp. Only the reply to a kFence without is_one_round may err toward true.
+  bool is_timely = false;
+  /// A recovery has counted the vote toward a commit, so the coordinator cannot retract it.
+  bool is_pinned = false;
   /// After the execution: the number of rows by the value of their outcome, and the outcome of each
   /// row with reports_row_outcomes.
   std::vector<uint64_t> outcome_counts;
@@ -194,6 +209,9 @@ struct ParticipantList {
   std::vector<Address> addresses;
   std::vector<Participant> participants;
 };
+
+/// True if `participants` is a valid ParticipantList of a home with other participants.
+bool lists_other_participants(const SharedBytes& participants);
 
 /// Rows of one batch for one tablet.
 struct OperationGroup {

@@ -1,4 +1,4 @@
-"""One attempt of the commit protocol in journal/design/one-round-commit.md, which is not built.
+"""One attempt of the commit protocol with one round, as in docs/internals/transactions.md.
 
 Each tablet is a linearizable log, and tablet 0 is the home. A message that was sent can arrive at
 any later time, repeatedly or never. Recoveries start at any time after the home's prepare.
@@ -20,6 +20,7 @@ class Tablet(NamedTuple):
     # Also "open", and "forgotten" once the record of a decision has expired.
     status: str = "open"
     is_fenced: bool = False
+    is_pinned: bool = False
     is_lost: bool = False
 
 
@@ -27,7 +28,7 @@ class State(NamedTuple):
     tablets: tuple
     # By tablet, what the coordinator has received, or None.
     votes: tuple
-    # Each is None before its start, and then the fence replies by tablet.
+    # Each is None before its start. It then tells whether it pins, and has the replies by tablet.
     recoveries: tuple
     coordinator_decision: str | None = None
     has_coordinator_crashed: bool = False
@@ -41,10 +42,8 @@ class State(NamedTuple):
 class Model(NamedTuple):
     tablet_count: int
     recovery_count: int = 1
-    # An operator declares a tablet other than the home lost.
+    # A tablet other than the home is declared lost, which may abort an acknowledged commit.
     loses_tablet: bool = False
-    # The logged aborts after which the client is told that the commit has had no effect.
-    witness_count: int = 1
     omitted_rule: str | None = None
 
 
@@ -68,11 +67,13 @@ def apply_decision(state, index, decision):
 
 
 def accepts_coordinator_decision(model, state, index):
-    if not state.tablets[index].is_fenced:
-        return True
+    tablet = state.tablets[index]
     if state.coordinator_decision == "abort":
-        return index == HOME or model.omitted_rule == "fence_ignores_abort"
-    return model.omitted_rule == "fence_ignores_commit"
+        return not tablet.is_pinned or model.omitted_rule == "pin_ignores_abort"
+    # An abort that follows a late vote, which no recovery can contradict.
+    if state.coordinator_decision == "certain_abort":
+        return True
+    return not tablet.is_fenced or model.omitted_rule == "fence_ignores_commit"
 
 
 def list_coordinator_steps(model, state):
@@ -87,6 +88,11 @@ def list_coordinator_steps(model, state):
     decision = state.coordinator_decision
     if decision is None:
         yield "coordinator aborts", state._replace(coordinator_decision="abort")
+        if "late" in state.votes or model.omitted_rule == "failure_needs_logged_abort":
+            yield (
+                "coordinator fails at once",
+                state._replace(coordinator_decision="certain_abort", client_result="failed"),
+            )
         if all(vote in YES_VOTES for vote in state.votes):
             is_timely = "late" not in state.votes
             is_final = is_timely or model.omitted_rule == "late_vote_needs_decision"
@@ -99,9 +105,9 @@ def list_coordinator_steps(model, state):
             )
     statuses = [tablet.status for tablet in state.tablets if not tablet.is_lost]
     if decision is not None and state.client_result is None:
-        if all(status in COMMITS for status in statuses):
+        if any(status in COMMITS for status in statuses):
             yield "client learns of commit", state._replace(client_result="committed")
-        if decision == "abort" and statuses.count("abort") >= model.witness_count:
+        if decision == "abort" and "abort" in statuses:
             yield "client learns of abort", state._replace(client_result="failed")
 
 
@@ -116,7 +122,7 @@ def list_tablet_steps(model, state, index):
         votes = replace_item(state.votes, index, tablet.status)
         yield f"vote of {index} arrives", state._replace(votes=votes)
     if state.coordinator_decision and accepts_coordinator_decision(model, state, index):
-        decision = state.coordinator_decision
+        decision = state.coordinator_decision.removeprefix("certain_")
         yield f"{index} gets {decision}", apply_decision(state, index, decision)
     for decision in state.forced_decisions:
         yield f"{index} gets forced {decision}", apply_decision(state, index, decision)
@@ -148,30 +154,39 @@ def choose_decision(model, replies):
         return "abort"
     if None in replies:
         return "abort" if model.omitted_rule == "wait_for_all_replies" else None
-    return "abort" if "late" in replies else "commit_promised"
+    return "commit_promised" if set(replies) == {"timely"} else "abort"
 
 
 def list_recovery_steps(model, state, recovery_index):
-    def update_replies(base, replies):
-        return base._replace(recoveries=replace_item(base.recoveries, recovery_index, replies))
+    def update_replies(base, pins, replies):
+        recoveries = replace_item(base.recoveries, recovery_index, (pins, replies))
+        return base._replace(recoveries=recoveries)
 
-    replies = state.recoveries[recovery_index]
-    if replies is None:
+    other_replies = (None,) * (model.tablet_count - 1)
+    if state.recoveries[recovery_index] is None:
         if state.tablets[HOME].status in YES_VOTES:
-            replies = (state.tablets[HOME].status, *[None] * (model.tablet_count - 1))
+            replies = (state.tablets[HOME].status, *other_replies)
             fenced = update_tablet(state, HOME, is_fenced=True)
-            yield "home fences itself", update_replies(fenced, replies)
+            yield "home fences itself", update_replies(fenced, False, replies)
         return
+    pins, replies = state.recoveries[recovery_index]
     for index, tablet in enumerate(state.tablets):
         if replies[index] is not None:
             continue
         if tablet.is_lost:
-            fenced, reply = state, "timely"
+            fenced, reply = state, "lost"
         else:
             reply = "abort" if tablet.status == "open" else tablet.status
             fenced = update_tablet(state, index, is_fenced=True, status=reply)
-        yield f"home fences {index}", update_replies(fenced, replace_item(replies, index, reply))
-    if decision := choose_decision(model, replies):
+            if pins and reply in YES_VOTES:
+                fenced = update_tablet(fenced, index, is_pinned=True)
+        new_replies = replace_item(replies, index, reply)
+        yield f"home fences {index}", update_replies(fenced, pins, new_replies)
+    decision = choose_decision(model, replies)
+    is_vote_count = decision == "commit_promised" and decision not in replies
+    if is_vote_count and not pins and model.omitted_rule != "pin_before_commit":
+        yield "home begins to pin", update_replies(state, True, (replies[HOME], *other_replies))
+    elif decision:
         yield f"home logs {decision}", apply_decision(state, HOME, decision)
 
 
@@ -179,10 +194,13 @@ def find_violation(state, is_terminal):
     decisions = {decision for _, decision in state.applied_decisions}
     if len(decisions) > 1:
         return "different decisions"
-    if state.client_result == "committed" and "abort" in decisions:
+    has_lost_tablet = any(tablet.is_lost for tablet in state.tablets)
+    if state.client_result == "committed" and "abort" in decisions and not has_lost_tablet:
         return "acknowledged commit is aborted"
     if state.client_result == "failed" and decisions & set(COMMITS):
         return "failed commit is applied"
+    if any(t.is_pinned for t in state.tablets) and "open" in (t.status for t in state.tablets):
+        return "a vote is pinned although the coordinator may need to abort a missing one"
     if is_terminal and any(t.status in YES_VOTES and not t.is_lost for t in state.tablets):
         return "undecided"
     return None
@@ -204,7 +222,7 @@ def check_model(model):
 
 
 @pytest.mark.parametrize(
-    "model", [Model(3), Model(2, recovery_count=2), Model(3, loses_tablet=True, witness_count=2)]
+    "model", [Model(3), Model(2, recovery_count=2), Model(3, loses_tablet=True)]
 )
 def test_all_tablets_and_the_client_agree(model):
     assert check_model(model) is None
@@ -213,13 +231,13 @@ def test_all_tablets_and_the_client_agree(model):
 @pytest.mark.parametrize(
     "model",
     [
-        Model(2, omitted_rule="fence_ignores_abort"),
+        Model(2, omitted_rule="pin_ignores_abort"),
+        Model(2, omitted_rule="pin_before_commit"),
         Model(2, omitted_rule="fence_ignores_commit"),
         Model(2, omitted_rule="late_vote_needs_decision"),
         Model(2, omitted_rule="keep_commit_until_resolved"),
         Model(2, omitted_rule="wait_for_all_replies"),
-        Model(2, witness_count=0),
-        Model(2, loses_tablet=True, witness_count=1),
+        Model(2, omitted_rule="failure_needs_logged_abort"),
     ],
 )
 def test_each_rule_is_necessary(model):

@@ -84,7 +84,7 @@ void CounterWriter::transfer_amount(int64_t source_key) {
   const int64_t amount = draw_amount();
   check_ok(transaction_->add_writes(state_.table, make_increment(source_key, -amount, 0)));
   check_ok(transaction_->add_writes(state_.table, make_increment(target_key, amount, 0)));
-  commit_increments({source_key, target_key}, {});
+  commit_increments({source_key, target_key}, {.outcome_detail = OutcomeDetail::kIsApplied});
 }
 
 void CounterWriter::commit_increments(std::vector<int64_t> keys, CommitOptions options) {

@@ -370,35 +370,41 @@ void LedgerClient::commit_batches(LedgerTransaction& record, CommitOptions optio
 void LedgerClient::start_commit(LedgerTransaction& record, CommitOptions options,
                                 Task on_rejected) {
   const int64_t marker = record.writes.back().key.key;
+  options.outcome_detail = draw_element(random_, {OutcomeDetail::kExact, OutcomeDetail::kIsApplied,
+                                                  OutcomeDetail::kNone, OutcomeDetail::kNone});
   spdlog::debug("commit begins: marker={}", marker);
   if (workload_.scenario.max_clock_skew > 0s && record.writes[1].key.key < kFirstClaimKey) {
     follow_commit(record.writes[0].key, record.writes[1].key);
   }
-  auto on_result = [this, &record, marker, on_rejected = std::move(on_rejected)](
-                       const Result<CommitResult>& result) mutable {
-    ++finished_commit_count_;
-    spdlog::debug(
-        "commit ends: marker={} {}", marker,
-        result ? fmt::format("C={}", result->commit_timestamp) : format_as(result.error()));
-    if (!result) {
-      check_error("commit", result.error());
-      if (result.error().code != ErrorCode::kOutcomeUnknown) record.outcome = Outcome::kNotApplied;
-    } else if (const std::optional<RejectedRow>& rejected = result->rejected_row) {
-      ++workload_.statistics[fmt::format("ledger.rejected.{}", rejected->outcome)];
-      record.outcome = Outcome::kNotApplied;
-      if (rejected->outcome == RowOutcome::kDuplicateKey) {
-        record.rejected_claim =
-            std::ranges::find(record.writes, Kind::kClaim, &LedgerWrite::kind)->key;
-      }
-      if (on_rejected) return on_rejected();
-    } else {
-      ++workload_.statistics["ledger.committed"];
-      record.outcome = Outcome::kCommitted;
-      record.commit_timestamp = result->commit_timestamp;
-      record.acknowledgement_time = workload_.simulation.get_time();
-    }
-    schedule_operation();
-  };
+  auto on_result =
+      [this, &record, marker, one_round_count = client_.get_statistics().one_round_commit_count,
+       on_rejected = std::move(on_rejected)](const Result<CommitResult>& result) mutable {
+        ++finished_commit_count_;
+        spdlog::debug(
+            "commit ends: marker={} {}", marker,
+            result ? fmt::format("C={}", result->commit_timestamp) : format_as(result.error()));
+        if (!result) {
+          check_error("commit", result.error());
+          if (result.error().code != ErrorCode::kOutcomeUnknown)
+            record.outcome = Outcome::kNotApplied;
+        } else if (const std::optional<RejectedRow>& rejected = result->rejected_row) {
+          ++workload_.statistics[fmt::format("ledger.rejected.{}", rejected->outcome)];
+          record.outcome = Outcome::kNotApplied;
+          if (rejected->outcome == RowOutcome::kDuplicateKey) {
+            record.rejected_claim =
+                std::ranges::find(record.writes, Kind::kClaim, &LedgerWrite::kind)->key;
+          }
+          if (on_rejected) return on_rejected();
+        } else {
+          ++workload_.statistics["ledger.committed"];
+          if (client_.get_statistics().one_round_commit_count != one_round_count)
+            ++workload_.statistics["ledger.committed_in_one_round"];
+          record.outcome = Outcome::kCommitted;
+          record.commit_timestamp = result->commit_timestamp;
+          record.acknowledgement_time = workload_.simulation.get_time();
+        }
+        schedule_operation();
+      };
   const OperationId operation =
       transaction_->commit_writes(std::move(options), std::move(on_result));
   if (workload_.has_faults() && random_.draw_bool(0.06)) disturb_commit(operation);

@@ -78,14 +78,15 @@ void VersionedWriter::write_events() {
     return;
   }
   for (const WriteBatch& batch : batches_) check_ok(transaction_->add_writes(state_.table, batch));
-  transaction_->commit_writes({}, [=, this](const Result<CommitResult>& result) {
-    NYALA_CHECK(!result || !result->rejected_row);
-    // The checks allow an event that was sent but not acknowledged.
-    if (!result && result.error().code == ErrorCode::kOutcomeUnknown &&
-        process_.workload.has_faults())
-      return schedule_step();
-    finish_write(result ? std::nullopt : std::optional(result.error()));
-  });
+  transaction_->commit_writes({.outcome_detail = OutcomeDetail::kNone},
+                              [=, this](const Result<CommitResult>& result) {
+                                NYALA_CHECK(!result || !result->rejected_row);
+                                // The checks allow an event that was sent but not acknowledged.
+                                if (!result && result.error().code == ErrorCode::kOutcomeUnknown &&
+                                    process_.workload.has_faults())
+                                  return schedule_step();
+                                finish_write(result ? std::nullopt : std::optional(result.error()));
+                              });
 }
 
 void VersionedWriter::record_acknowledgment() {

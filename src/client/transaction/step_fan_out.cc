@@ -19,13 +19,25 @@ StepFanOut::StepFanOut(Context& context, TabletSet tablets, StepOptions options)
               .split_handling = options.header.step == TransactionStep::kCommit
                                     ? SplitHandling::kFollowFirst
                                     : SplitHandling::kRetry}),
-      step_options_(std::move(options)) {}
+      step_options_(std::move(options)) {
+  if (step_options_.header.is_one_round && step_options_.header.step == TransactionStep::kPrepare)
+    open_prepare_counts_.resize(get_tablet_set().tablets.size());
+}
+
+bool StepFanOut::has_unprepared_tablet() const {
+  return std::ranges::contains(open_prepare_counts_, 0);
+}
+
+void StepFanOut::record_ineffective_request(uint32_t position) {
+  if (!open_prepare_counts_.empty()) --open_prepare_counts_[position];
+}
 
 std::string StepFanOut::encode_request(std::span<const uint32_t> positions, Duration timeout) {
   TransactionRequest request{timeout, step_options_.header};
   request.issued = step_options_.issued;
   request.steps.reserve(positions.size());
   for (const uint32_t position : positions) {
+    if (!open_prepare_counts_.empty()) ++open_prepare_counts_[position];
     // The tablet is asked again later, so a coordinator that dies has reached only some.
     if (context_.environment.should_inject_fault("client.omit_step")) continue;
     TabletStep& step = request.steps.emplace_back(get_tablet_set().tablets[position]->id);
@@ -114,6 +126,9 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
     RemoteTablet& tablet = *tablets[position];
     if (response && reply_index < response->tablets.size() &&
         response->tablets[reply_index] == tablet.id) {
+      // A deleted tablet, or one that no longer admits the attempt.
+      if (response->replies[reply_index].state == TransactionState::kUnknown)
+        record_ineffective_request(position);
       ASSIGN_OR_RETURN(const bool is_final,
                        handle_reply(position, response->replies[reply_index++]));
       if (is_final) continue;
@@ -121,6 +136,8 @@ Result<std::vector<TabletError>> StepFanOut::handle_response(const Result<Shared
       errors.push_back({tablet.id, *last_error_});
     } else if (error_index < error_count && errors[error_index].tablet_id == tablet.id) {
       const TabletError& failure = errors[error_index++];
+      if (!is_ambiguous(failure.error.code) && (response || !bytes))
+        record_ineffective_request(position);
       context_.router.observe_split(tablet, failure);
       std::optional<TransactionReply> reply = convert_failure(tablet, failure);
       if (reply) RETURN_IF_ERROR(handle_reply(position, *reply));

@@ -30,6 +30,8 @@ class StepFanOut : public FanOut {
   /// True if a request is unanswered, or has had an unknown outcome.
   bool may_have_effect() const { return pending_call_count_ != 0 || has_ambiguous_call_; }
   bool has_ambiguous_call() const { return has_ambiguous_call_; }
+  /// For a step with is_one_round: true if no request so far can have prepared one of the tablets.
+  bool has_unprepared_tablet() const;
   const std::optional<Error>& get_last_error() const { return last_error_; }
   MonotonicTime get_last_error_time() const { return last_error_time_; }
   /// Makes the fan-out end with kTransactionFenced at the next rejection that leaves the step
@@ -44,12 +46,15 @@ class StepFanOut : public FanOut {
   /// Turns a successor's kUnknown reply to kCommit into kAborted, if that follows from it. Returns
   /// false if the step must be repeated, because a successor may know more.
   bool resolve_unknown_commit(uint32_t position, TransactionReply& reply);
+  void record_ineffective_request(uint32_t position);
   /// Returns false if the step must be repeated.
   Result<bool> handle_reply(uint32_t position, TransactionReply& reply);
 
   const StepOptions step_options_;
   size_t pending_call_count_ = 0;
   bool has_ambiguous_call_ = false;
+  /// By position, the requests that may have prepared the tablet. Empty for other steps.
+  std::vector<uint32_t> open_prepare_counts_;
   std::optional<Error> last_error_;
   MonotonicTime last_error_time_;
   bool are_retries_stopped_ = false;

@@ -15,12 +15,16 @@ namespace nyala::client_internal {
 namespace {
 
 /// Sets the allowed_outcomes and commutes of `group`, if its operations can have another outcome.
-void choose_checks(const Schema& schema, OutcomeSet allowed_outcomes, bool may_commute,
+/// Returns true if one of the outcomes that are possible and allowed is not an applied one.
+bool choose_checks(const Schema& schema, OutcomeSet allowed_outcomes, bool may_commute,
                    OperationGroup& group) {
-  OperationReader reader;
+  bool may_skip_rows = false;
+  thread_local OperationReader reader;
   for (reader.reset_input(group.operations); reader.advance_run();) {
     const OutcomeSet outcomes = find_possible_outcomes(schema, reader);
     if (!allowed_outcomes.has_all(outcomes)) group.allowed_outcomes = allowed_outcomes;
+    may_skip_rows |= !kAppliedOutcomes.has_all(
+        OutcomeSet::from_bits(outcomes.get_bits() & allowed_outcomes.get_bits()));
     const WriteSpec& spec = reader.get_spec();
     OutcomeSet tolerated_outcomes = allowed_outcomes;
     tolerated_outcomes.add_outcome(RowOutcome::kOverflow);
@@ -31,6 +35,7 @@ void choose_checks(const Schema& schema, OutcomeSet allowed_outcomes, bool may_c
                    tolerated_outcomes.has_all(outcomes);
   }
   group.commutes = may_commute && group.allowed_outcomes;
+  return may_skip_rows;
 }
 
 /// True if the tablet has only rows, and has received none of them.
@@ -203,7 +208,7 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
     BufferedTablet& tablet = find_or_add_tablet(submission.routes, *write.tablet);
     OperationGroup group{.batch_index = batch_count_,
                          .operations = submission.get_operations(write)};
-    choose_checks(newest.schema, allowed_outcomes, may_commute, group);
+    may_skip_rows_ |= choose_checks(newest.schema, allowed_outcomes, may_commute, group);
     has_commuting_rows_ |= group.commutes;
     add_group(tablet, group);
     if (row_count > kMaxReportedRowCount) continue;
@@ -358,7 +363,7 @@ void TransactionBuffer::clear_rows() {
   positions_.clear();
   owners_.clear();
   batch_count_ = 0;
-  has_mark_request_ = has_commuting_rows_ = false;
+  has_mark_request_ = may_skip_rows_ = has_commuting_rows_ = false;
   row_count_ = total_bytes_ = buffered_bytes_ = 0;
 }
 

@@ -82,6 +82,8 @@ class TransactionBuffer {
   uint64_t get_row_count() const { return row_count_; }
   size_t get_buffered_bytes() const { return buffered_bytes_; }
   bool has_mark_request() const { return has_mark_request_; }
+  /// True if a row that is not applied can be part of a commit.
+  bool may_skip_rows() const { return may_skip_rows_; }
   bool has_commuting_rows() const { return has_commuting_rows_; }
   bool has_staged_chunks() const { return total_bytes_ != buffered_bytes_; }
   /// True if the buffered rows do not fit the prepare entries, or should not be sent repeatedly.
@@ -117,6 +119,7 @@ class TransactionBuffer {
   std::map<TableId, std::vector<WrittenDefinition>> definitions_;
   uint32_t batch_count_ = 0;
   bool has_mark_request_ = false;
+  bool may_skip_rows_ = false;
   bool has_commuting_rows_ = false;
   /// The Router::get_division_count at the last divide_tablets.
   uint64_t division_count_ = 0;

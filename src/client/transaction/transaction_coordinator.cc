@@ -5,6 +5,7 @@
 
 #include "client/context.h"
 #include "common/check.h"
+#include "common/version_gate.h"
 #include "io/backoff.h"
 #include "protocol/table_lock_error.h"
 
@@ -258,7 +259,7 @@ void TransactionCoordinator::extend_deadline(Duration duration) {
 }
 
 void TransactionCoordinator::handle_interruption(Error cause) {
-  if (phase_ == Phase::kAborting) return finish_call(std::move(call_->failure));
+  if (phase_ == Phase::kAborting) return finish_failed_call();
   if (phase_ == Phase::kUndecided ||
       (phase_ == Phase::kExecuting && !fan_out_->may_have_effect())) {
     return fail_call(std::unexpected(std::move(cause)));
@@ -445,6 +446,7 @@ Result<bool> TransactionCoordinator::accept_reply(uint32_t position, Transaction
                       "check of its new defaults. Pause its writers, and retry the transaction",
                       table.name);
   }
+  if (expected_state == kPrepared) observe_vote(reply);
   if (reply.state == expected_state) {
     call_->commit_time = std::max(call_->commit_time, reply.timestamp);
     call_->replies[position] = std::move(reply);
@@ -572,8 +574,50 @@ void TransactionCoordinator::choose_min_commit_time() {
   call_->min_commit_time = add_duration(call_->issued.timestamp, delay * 7 / 8);
   call_->commit_time = call_->min_commit_time;
   call_->awaits_min_commit_time = true;
+  if (can_commit_in_one_round()) call_->implicit_commit = ImplicitCommit::kPossible;
   // A fetch without a minimum usually suffices by then, and all sessions of a gateway share it.
   issue_timer_.start_timer(delay, [this] { issue_min_commit_time({}); });
+}
+
+bool TransactionCoordinator::can_commit_in_one_round() {
+  const OutcomeDetail detail = call_->options.outcome_detail;
+  if (detail == OutcomeDetail::kExact ||
+      (detail == OutcomeDetail::kIsApplied && buffer_.may_skip_rows()) ||
+      buffer_.get_row_count() > kMaxReportedRowCount ||
+      !context_.environment.get_version_gate().is_feature_enabled(kOneRoundCommitFeature)) {
+    return false;
+  }
+  size_t checked_row_count = 0;
+  for (const BufferedTablet& buffered : buffer_.get_tablets()) {
+    // The loss of a vote aborts the commit on all tablets, so no single machine may cause that.
+    if (buffered.tablet->replicas.size() < 3) return false;
+    if (buffered.has_checked_rows) checked_row_count += buffered.row_indexes.size();
+  }
+  return checked_row_count < kMinLongDryRunRowCount;
+}
+
+void TransactionCoordinator::observe_vote(const TransactionReply& reply) {
+  if (call_->implicit_commit != ImplicitCommit::kPossible) return;
+  if (reply.state == kCommitted) {
+    call_->implicit_commit = ImplicitCommit::kHappened;
+  } else if (reply.state == kAborted || (reply.state == kPrepared && !reply.is_timely)) {
+    call_->implicit_commit = ImplicitCommit::kImpossible;
+  }
+}
+
+void TransactionCoordinator::finish_implicit_commit() {
+  TransactionHeader header = make_header(TransactionStep::kCommit);
+  header.timestamp = call_->min_commit_time;
+  // The attempt stays open, so the next commit takes another coordinator ID.
+  delivery_ = context_.deliveries.start_delivery(buffer_.make_tablet_set(), header);
+  CommitResult result{.commit_timestamp = header.timestamp};
+  if (call_->options.outcome_detail == OutcomeDetail::kIsApplied) {
+    result.outcome_counts.add_rows(RowOutcome::kUpdated, buffer_.get_row_count());
+    if (call_->options.reports_row_outcomes)
+      result.outcomes.assign(buffer_.get_row_count(), RowOutcome::kUpdated);
+  }
+  ++context_.statistics.one_round_commit_count;
+  finish_call(std::move(result));
 }
 
 void TransactionCoordinator::issue_min_commit_time(Timestamp min_timestamp) {
@@ -629,6 +673,7 @@ void TransactionCoordinator::send_prepares(const SharedBytes& all, const SharedB
   start_vote_timer();
   TransactionHeader header = make_header(TransactionStep::kPrepare);
   header.min_commit_time = call_->min_commit_time;
+  header.is_one_round = call_->implicit_commit == ImplicitCommit::kPossible;
   send_step(buffer_.make_tablet_set(positions),
             {.header = std::move(header),
              .fill_step =
@@ -663,6 +708,12 @@ void TransactionCoordinator::decide_if_ready() {
   stop_voting();
   phase_ = Phase::kCommitting;
   if (call_->options.decide_in_catalog) return decide_in_catalog();
+  // An unfinished delivery shows that the tablets execute more slowly than they vote. After a long
+  // pause, one of them may have been declared lost since its vote.
+  if (call_->implicit_commit == ImplicitCommit::kPossible && delivery_.expired() &&
+      context_.scheduler.get_time() - *call_->prepare_start_time < kCoordinatorTimeout) {
+    return finish_implicit_commit();
+  }
   send_commit();
 }
 
@@ -672,6 +723,7 @@ void TransactionCoordinator::send_pings() {
 }
 
 void TransactionCoordinator::handle_rejection(const Error& error) {
+  if (call_->implicit_commit == ImplicitCommit::kHappened) return finish_implicit_commit();
   phase_ = Phase::kUndecided;
   stop_voting();
   if (rejection_ && rejection_->second.rejection) {
@@ -744,6 +796,7 @@ void TransactionCoordinator::send_commit() {
   TransactionHeader header = make_header(TransactionStep::kCommit);
   header.timestamp = call_->commit_time;
   auto accept_commit = [this](uint32_t position, TransactionReply& reply) -> Result<bool> {
+    if (reply.state == kAborted) observe_vote(reply);
     // A fenced tablet gets its decision from the home.
     if (reply.state == kPrepared) return false;
     if (reply.state == kUnknown && call_->options.decide_in_catalog) return true;
@@ -799,6 +852,20 @@ void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_ch
   ping_timer_.cancel_timer();
   StepOptions options{.header = make_header(TransactionStep::kAbort)};
   options.header.keeps_staged_chunks = keeps_staged_chunks;
+  if (call_->implicit_commit == ImplicitCommit::kPossible && fan_out_ &&
+      fan_out_->has_unprepared_tablet()) {
+    call_->implicit_commit = ImplicitCommit::kImpossible;
+  }
+  if (call_->implicit_commit != ImplicitCommit::kImpossible) {
+    options.header.is_one_round = true;
+    options.accept_reply = [this](uint32_t, TransactionReply& reply) -> Result<bool> {
+      observe_vote(reply);
+      if (call_->implicit_commit == ImplicitCommit::kHappened)
+        return make_error(ErrorCode::kCancelled, "a recovery has committed the attempt");
+      // A tablet with a pinned vote gets its decision from the home.
+      return reply.state != kPrepared;
+    };
+  }
   if (reserves_keys) {
     options.fill_step = [this, keeps_staged_chunks,
                          reserves_all_keys = call_->options.reserves_all_keys](uint32_t position,
@@ -810,6 +877,13 @@ void TransactionCoordinator::send_abort(bool reserves_keys, bool keeps_staged_ch
   }
   send_step(buffer_.make_tablet_set(), std::move(options),
             [this, on_done = std::move(on_done)](Result<void> result) mutable {
+              if (call_->implicit_commit == ImplicitCommit::kHappened)
+                return finish_implicit_commit();
+              // Every tablet has been deleted, or has forgotten the attempt.
+              if (result && call_->implicit_commit == ImplicitCommit::kPossible) {
+                return finish_call(std::unexpected(make_unknown_error(
+                    {ErrorCode::kNotFound, "no tablet has a record of the attempt"})));
+              }
               if (result) close_attempt();
               on_done(std::move(result));
             });
@@ -835,12 +909,19 @@ void TransactionCoordinator::fail_call(Result<CommitResult> failure) {
   phase_ = Phase::kAborting;
   call_->failure = std::move(failure);
   if (!reserves_keys) {
-    deadline_timer_.start_timer(kGraceDuration, [this] { finish_call(std::move(call_->failure)); });
+    deadline_timer_.start_timer(kGraceDuration, [this] { finish_failed_call(); });
   }
   send_abort(reserves_keys, false, [this, reserves_keys](const Result<void>& result) {
     if (result && reserves_keys) adopt_reservations();
-    finish_call(std::move(call_->failure));
+    finish_failed_call();
   });
+}
+
+void TransactionCoordinator::finish_failed_call() {
+  if (call_->implicit_commit == ImplicitCommit::kImpossible)
+    return finish_call(std::move(call_->failure));
+  // A rejected row is a vote of no.
+  finish_call(std::unexpected(make_unknown_error(call_->failure.error())));
 }
 
 }  // namespace nyala::client_internal

@@ -6,6 +6,7 @@
 
 #include "client/snapshot/lease.h"
 #include "client/snapshot/timestamp_client.h"
+#include "client/transaction/commit_delivery.h"
 #include "client/transaction/step_fan_out.h"
 #include "client/transaction/transaction_buffer.h"
 
@@ -41,6 +42,9 @@ class TransactionCoordinator final : public Transaction {
     kAborting,
   };
 
+  /// Whether the tablets can commit the current attempt without the coordinator's decision.
+  enum class ImplicitCommit : uint8_t { kImpossible, kPossible, kHappened };
+
   /// The state of one call of stage_writes or commit_writes.
   struct Call {
     OperationId operation_id;
@@ -72,6 +76,7 @@ class TransactionCoordinator final : public Transaction {
     Timestamp min_commit_time;
     /// Set if the attempt counts toward Context::vote_latency.
     std::optional<MonotonicTime> prepare_start_time;
+    ImplicitCommit implicit_commit = ImplicitCommit::kImpossible;
     /// The decision follows once both are false.
     bool awaits_votes = false;
     bool awaits_min_commit_time = false;
@@ -118,7 +123,13 @@ class TransactionCoordinator final : public Transaction {
   void choose_min_commit_time();
   /// Fetches until Call::min_commit_time is issued. `min_timestamp` is that of the first fetch.
   void issue_min_commit_time(Timestamp min_timestamp);
+  /// True if the result can be known from the votes, and every replica gets the same vote soon.
+  bool can_commit_in_one_round();
   void collect_votes();
+  /// Updates Call::implicit_commit, from a reply to a prepare or to an abort.
+  void observe_vote(const TransactionReply& reply);
+  /// Ends the call with the commit of the timely votes, without the outcomes of the tablets.
+  void finish_implicit_commit();
   /// Prepares the tablets of the next round. The arguments are the encoded participants for the
   /// home, and for the other tablets.
   void send_prepares(const SharedBytes& all, const SharedBytes& home);
@@ -142,6 +153,8 @@ class TransactionCoordinator final : public Transaction {
   void retry_attempt(bool reserves_keys);
   void send_abort(bool reserves_keys, bool keeps_staged_chunks, Callback<void> on_done);
   void fail_call(Result<CommitResult> failure);
+  /// Ends the call with Call::failure, unless the attempt may still commit.
+  void finish_failed_call();
   /// Implements CommitOptions::only_reserves_tablets.
   void reserve_tablets();
   /// Requires that every tablet has logged the reservation of the last attempt.
@@ -173,6 +186,9 @@ class TransactionCoordinator final : public Transaction {
 
   /// When renew_staged_chunks last sent its pings, in the loop's time.
   MonotonicTime renewal_time_;
+
+  /// Of the last commit that has returned before its execution.
+  CommitDeliveries::Handle delivery_;
 
   std::unique_ptr<StepFanOut> fan_out_;
   TimestampClient::PendingFetch fetch_;

@@ -93,15 +93,19 @@ class TransactionRecovery::Run {
   }
 
   /// Passes the first reply that satisfies `is_decision` to `on_reply`, or else kPrepared. If that
-  /// is null, it waits for all tablets, and passes the first reply other than kPrepared.
+  /// is null, it waits for all tablets, and passes the first reply other than kPrepared. A result
+  /// of kPrepared is timely if every reply was.
   void send_step(const std::vector<RemoteTablet*>& tablets, TransactionStep step,
-                 Timestamp commit_time, DecisionTest is_decision, ReplyCallback on_reply) {
-    decision_ = {.state = kPrepared};
+                 Timestamp commit_time, DecisionTest is_decision, ReplyCallback on_reply,
+                 bool pins_votes = false) {
+    decision_ = {.state = kPrepared, .is_timely = true};
     auto accept_reply = [this, is_decision](uint32_t, TransactionReply& reply) -> Result<bool> {
+      decision_.is_timely &= reply.is_timely;
       if (decision_.state != kPrepared || (is_decision && !is_decision(reply))) return true;
       decision_ = {.state = reply.state,
                    .timestamp = reply.timestamp,
                    .error = reply.error,
+                   .is_timely = decision_.is_timely,
                    .is_unpurged = reply.is_unpurged};
       if (is_decision) return make_error(ErrorCode::kCancelled, "the decision is known");
       return true;
@@ -113,7 +117,8 @@ class TransactionRecovery::Run {
                                .attempt_time = request_.attempt_time,
                                .timestamp = commit_time,
                                .is_decided_in_catalog = request_.participants.get_size() == 0,
-                               .keeps_staged_chunks = true},
+                               .keeps_staged_chunks = true,
+                               .is_one_round = pins_votes},
                     .retry_timeout = kStepTimeout,
                     .accept_reply = std::move(accept_reply)});
     fan_out_->start_calls([this, is_decision, on_reply = std::move(on_reply)](Result<void> sent) {
@@ -193,11 +198,34 @@ class TransactionRecovery::Run {
               [this](const auto& own_reply) {
                 if (own_reply.state != kPrepared) return spread_decision(own_reply);
                 send_step(other_tablets_, TransactionStep::kFence, {}, is_decided,
-                          [this](const auto& reply) {
-                            send_decision(own_tablet_, reply,
-                                          [this](const auto& logged) { spread_decision(logged); });
+                          [this, is_timely = own_reply.is_timely](const auto& reply) {
+                            is_timely&& reply.is_timely ? pin_votes() : log_decision(reply);
                           });
               });
+  }
+
+  /// Until then the coordinator can abort every tablet, also if the home or another one is down.
+  void pin_votes() {
+    std::vector<RemoteTablet*> tablets = other_tablets_;
+    // The first reply of the home may have preceded the end of its dry run.
+    tablets.append_range(own_tablet_);
+    const auto on_reply = [this](const TransactionReply& reply) {
+      reply.is_timely ? commit_timely_votes() : log_decision(reply);
+    };
+    send_step(tablets, TransactionStep::kFence, {}, is_decided, on_reply, /*pins_votes=*/true);
+  }
+
+  void commit_timely_votes() {
+    // No response may show a commit whose timestamp is not issued.
+    fetch_ = context_.timestamps.fetch_snapshot(
+        request_.min_commit_time, kStepTimeout, [this](const Result<IssuedTimestamp>& issued) {
+          if (!issued) return finish_recovery(std::unexpected(issued.error()));
+          log_decision({.state = kCommitted, .timestamp = request_.min_commit_time});
+        });
+  }
+
+  void log_decision(const TransactionReply& decision) {
+    send_decision(own_tablet_, decision, [this](const auto& logged) { spread_decision(logged); });
   }
 
   void spread_decision(const TransactionReply& decision) {
@@ -229,6 +257,7 @@ class TransactionRecovery::Run {
   std::vector<RemoteTablet*> other_tablets_;
   TransactionReply decision_;
   std::unique_ptr<StepFanOut> fan_out_;
+  TimestampClient::PendingFetch fetch_;
   Lifetime lifetime_;
 };
 

@@ -27,13 +27,16 @@ struct RecoveryRequest {
   TabletId tablet_id;
   /// See TabletStep::participants.
   SharedBytes participants;
+  /// See TransactionHeader.
+  Timestamp min_commit_time;
   bool is_committed = false;
   /// The tablet is being deleted.
   bool is_closed = false;
 };
 
 /// The home fences itself and then the others. The transaction commits if one of them has the
-/// coordinator's commit, and otherwise aborts. The home logs that decision first, and then sends
+/// coordinator's commit, or if all have timely votes and keep them until they are pinned. Otherwise
+/// it aborts. The home logs that decision first, and then sends
 /// the one that its log holds, so any number of recoveries may overlap. Every other participant
 /// only asks the home. It knows no other participant, so it asks every tablet of the cluster if the
 /// home was deleted without resolving its transactions. Thread ownership: the event loop.

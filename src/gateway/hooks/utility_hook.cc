@@ -45,7 +45,7 @@ void dispatch_utility(PlannedStmt* planned, const char* query_string, bool is_re
                       QueryCompletion* completion) {
   const UtilityCall call{planned,    query_string, is_read_only_tree, context,
                          parameters, environment,  destination,       completion};
-  admit_statement();
+  admit_statement(planned);
   run_steps<
       // It follows every wait of the later steps.
       follow_announced_changes,

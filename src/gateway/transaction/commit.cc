@@ -21,6 +21,7 @@
 #include "protocol/table_lock_error.h"
 
 extern "C" {
+#include <executor/spi.h>
 #include <storage/proc.h>
 }
 
@@ -59,6 +60,13 @@ constexpr auto kMaxInsertWait = 3s;
 constexpr long kInsertPollMicroseconds = 10'000;
 
 enum class CommitMode : uint8_t { kDefault, kOnlyMarks, kReportOutcomes };
+
+OutcomeDetail choose_outcome_detail(CommitMode mode) {
+  // A procedure continues after its commit, and may not call the client library for long.
+  return mode == CommitMode::kOnlyMarks || SPI_inside_nonatomic_context()
+             ? OutcomeDetail::kExact
+             : OutcomeDetail::kIsApplied;
+}
 
 Transaction& get_cluster_transaction() {
   Transaction*& transaction = get_process_context().cluster.transaction;
@@ -268,7 +276,8 @@ std::optional<CommitResult> send_commit(WriteBuffer& buffer,
            .decide_in_catalog = std::exchange(ddl.decide_in_catalog, nullptr),
            .applied_catalog_time = catalog_time,
            .min_write_versions = ddl.min_write_versions,
-           .row_size_check_times = ddl.row_size_check_times});
+           .row_size_check_times = ddl.row_size_check_times,
+           .outcome_detail = choose_outcome_detail(mode)});
     });
     // A commit with DDL may return before a slow tablet has executed it.
     if (!has_only_marks &&

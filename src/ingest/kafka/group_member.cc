@@ -1,5 +1,6 @@
 #include "ingest/kafka/group_member.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fmt/ranges.h>
 
 #include <ranges>
@@ -148,11 +149,13 @@ class GroupMember {
   /// Returns when the batch is full, or when it is due and has every message that has arrived.
   Result<void> poll_batch() {
     size_t size_bytes = 0;
-    std::chrono::milliseconds timeout = kMaxPollTime;
+    BlockingClient& client = sink_.get_client();
+    std::chrono::milliseconds timeout = client.has_undelivered_commits() ? 0ms : kMaxPollTime;
     while (messages_.size() < kMaxBatchMessageCount && size_bytes < kMaxBatchBytes) {
       ASSIGN_OR_RETURN(std::optional<KafkaMessage> message,
                        consumer_->poll_message(std::exchange(timeout, 0ms)));
       if (!message) {
+        client.deliver_commits();
         timeout = std::min(kMaxPollTime, std::chrono::ceil<std::chrono::milliseconds>(
                                              next_commit_time_ - Clock::now()));
         if (timeout <= 0ms || context_.is_stop_requested()) break;
@@ -174,10 +177,13 @@ class GroupMember {
       size_bytes += message->get_size_bytes();
       messages_.push_back(*std::move(message));
     }
+    is_batch_full_ = messages_.size() >= kMaxBatchMessageCount || size_bytes >= kMaxBatchBytes;
     return {};
   }
 
   Result<void> commit_messages(std::span<const KafkaMessage> messages, KafkaPositions& positions) {
+    sink_.set_has_backlog(std::exchange(is_batch_full_, false));
+    const absl::Cleanup end_backlog = [this] { sink_.set_has_backlog(false); };
     ASSIGN_OR_RETURN(const SinkResult result, writer_.write_messages(messages, positions));
     next_idle_check_time_ = Clock::now() + kIdleCheckInterval;
     if (result.outcome == SinkOutcome::kFenced) mark_fenced(result.reason);
@@ -261,6 +267,7 @@ class GroupMember {
   Clock::time_point next_commit_time_;
   Clock::time_point next_idle_check_time_;
   bool has_new_assignment_ = false;
+  bool is_batch_full_ = false;
   bool is_fenced_ = false;
 };
 

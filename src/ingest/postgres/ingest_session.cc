@@ -323,6 +323,8 @@ class IngestSession {
           !end_lsn &&
           (!is_checked(batch) || std::chrono::steady_clock::now() >= next_catalog_time_);
       if (checks_catalog) {
+        // The source may answer slowly.
+        context_.sink.get_client().deliver_commits();
         ASSIGN_OR_RETURN(const bool has_changes, check_catalog_after(batch));
         if (has_changes) return {};
         if (batch.transactions.empty()) RETURN_IF_ERROR(catalog_.poll_table_names(tables_));
@@ -336,8 +338,14 @@ class IngestSession {
       }
       const auto hidden_ddl = std::ranges::find_if(
           batch.transactions, [&](const auto& entry) { return !end_lsn && has_hidden_ddl(entry); });
-      if (hidden_ddl != batch.transactions.begin())
-        RETURN_IF_ERROR(commit_transactions(applier, {batch.transactions.begin(), hidden_ddl}));
+      if (hidden_ddl != batch.transactions.begin()) {
+        context_.sink.set_has_backlog(hidden_ddl == batch.transactions.end() &&
+                                      stream->has_transactions());
+        const Result<void> committed =
+            commit_transactions(applier, {batch.transactions.begin(), hidden_ddl});
+        context_.sink.set_has_backlog(false);
+        RETURN_IF_ERROR(committed);
+      }
       if (hidden_ddl != batch.transactions.end()) {
         stream.reset();
         RETURN_IF_ERROR(release_until_visible(*hidden_ddl));

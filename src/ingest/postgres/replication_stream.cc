@@ -57,6 +57,11 @@ Result<TransactionBatch> ReplicationStream::take_batch(Duration timeout) {
   return std::exchange(pending_batch_, {.end_lsn = pending_batch_.end_lsn});
 }
 
+bool ReplicationStream::has_transactions() {
+  const std::lock_guard lock(mutex_);
+  return !pending_batch_.transactions.empty();
+}
+
 Result<void> ReplicationStream::receive_messages(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested() && received_lsn_ != options_.end_lsn) {
     if (std::chrono::steady_clock::now() >= next_status_time_)

@@ -45,6 +45,8 @@ class ReplicationStream {
   /// Returns the transactions that have arrived, after waiting up to `timeout` for one. The last
   /// batch ends at StreamOptions::end_lsn. An error is final, and follows the earlier transactions.
   Result<TransactionBatch> take_batch(Duration timeout);
+  /// True if take_batch would return transactions at once.
+  bool has_transactions();
   /// Requires that `lsn` is the durable position: the source discards what precedes it.
   void confirm_position(Lsn lsn) { confirmed_lsn_ = lsn; }
 

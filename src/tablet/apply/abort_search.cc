@@ -16,7 +16,9 @@ void AbortSearch::search_entries(std::span<const LogEntry> entries) {
     const std::optional<TransactionHeader> header = decode_control_step(entry.payload.get_view());
     if (!header || header->id != header_.id) continue;
     if (header->step == kFence) fence_index_ = entry.index;
-    has_found_abort_ = header->step == kAbort;
+    has_found_pin_ |=
+        header->step == kFence && header->is_one_round && !lists_other_participants(participants_);
+    has_found_abort_ = header->step == kAbort && !(has_found_pin_ && header->is_one_round);
     if (has_found_abort_ || header->step == kForceCommit ||
         (header->step == kCommit && !fence_index_)) {
       next_index_ = {};

@@ -33,6 +33,7 @@ class AbortSearch {
   SharedBytes participants_;
   LogIndex next_index_;
   LogIndex fence_index_;
+  bool has_found_pin_ = false;
   bool has_found_abort_ = false;
 };
 

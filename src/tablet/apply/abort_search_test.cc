@@ -89,14 +89,17 @@ class AbortSearchTest : public testing::Test {
 
   void append_step(TransactionStep step, TransactionId id, TabletStep tablet_step = {},
                    Timestamp timestamp = kStartTime) {
-    append_entry(TransactionCommand{{.step = step,
-                                     .id = id,
-                                     .attempt_time = kStartTime,
-                                     .timestamp = timestamp,
-                                     .first_sequence = 1,
-                                     .keeps_staged_chunks = true},
-                                    std::move(tablet_step),
-                                    holds_rejected_work_});
+    append_entry(TransactionCommand{
+        {.step = step,
+         .id = id,
+         .attempt_time = kStartTime,
+         .timestamp = timestamp,
+         .first_sequence = 1,
+         .keeps_staged_chunks = true,
+         .min_commit_time = is_one_round_ ? add_duration(get_next_timestamp(), 100ms) : Timestamp(),
+         .is_one_round = is_one_round_},
+        std::move(tablet_step),
+        holds_rejected_work_});
     if (id == kAbortedId) aborted_indexes_.push_back(log_.back().index);
   }
 
@@ -184,6 +187,7 @@ class AbortSearchTest : public testing::Test {
   std::vector<LogIndex> aborted_indexes_;
   LogIndex prepare_index_;
   bool holds_rejected_work_ = true;
+  bool is_one_round_ = false;
 };
 
 TEST_F(AbortSearchTest, skips_the_dry_run_among_younger_work) {
@@ -244,6 +248,22 @@ TEST_F(AbortSearchTest, finishes_the_dry_run_if_a_commit_precedes_the_abort) {
   append_step(kCommit, kAbortedId, {}, log_.back().timestamp);
   append_step(kAbort, kAbortedId);
   EXPECT_FALSE(compare_replicas());
+}
+
+TEST_F(AbortSearchTest, ignores_the_abort_of_a_pinned_vote_whether_or_not_it_skips_the_dry_run) {
+  append_staging(false);
+  is_one_round_ = true;
+  append_prepare(false);
+  append_write(2);
+  append_step(kFence, kAbortedId);
+  append_step(kAbort, kAbortedId);
+  EXPECT_FALSE(compare_replicas());
+  const LogIndex write_index = prepare_index_ + 1;
+  EXPECT_EQ(replay_log({}).results.at(write_index), format_result(CommandReply{}));
+  is_one_round_ = false;
+  append_step(kAbort, kAbortedId);
+  EXPECT_TRUE(compare_replicas());
+  EXPECT_NE(replay_log({}).results.at(write_index), format_result(CommandReply{}));
 }
 
 TEST_F(AbortSearchTest, changes_no_other_result_of_a_random_log) {

@@ -27,6 +27,12 @@ bool may_create_record(TransactionStep step) {
 
 bool has_voted_no(const TransactionReply& reply) { return reply.error || reply.rejection; }
 
+/// True if a yes to the prepare at `timestamp` is timely.
+bool is_prepare_timely(const TransactionHeader& header, Timestamp timestamp) {
+  return header.is_one_round && timestamp <= header.min_commit_time &&
+         header.min_commit_time <= add_duration(timestamp, kMaxTimelyCommitDelay);
+}
+
 void reject_attempt(TransactionRecord& record, Error error) {
   record.reply = {.state = kAborted, .error = std::move(error)};
 }
@@ -175,9 +181,17 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     ASSIGN_OR_RETURN(const bool is_done, dispatch_step(step));
     if (!is_done) return false;
   }
-  // A coordinator repeats its commit on a fenced tablet, which must not postpone the recovery.
-  if (!record.is_fenced || kind != TransactionStep::kCommit) record.last_index = index;
+  // A coordinator repeats a decision that the tablet ignores, which must not postpone the recovery.
+  const bool is_ignored = kind == TransactionStep::kCommit
+                              ? record.is_fenced
+                              : kind == TransactionStep::kAbort && record.reply.is_pinned;
+  if (!is_ignored) record.last_index = index;
   queue_.resume_parked_work(timestamp);
+  if (kind == TransactionStep::kFence && command.header.is_one_round && record.is_vote_unknown &&
+      record.reply.is_timely) {
+    result = make_error(ErrorCode::kOutcomeUnknown, "the dropped tablet has not checked the rows");
+    return true;
+  }
   if (record.is_executing &&
       (kind == TransactionStep::kCommit || kind == TransactionStep::kExecute)) {
     if (context.has_proposals) record.waiting_indexes.push_back(index);
@@ -189,7 +203,7 @@ Result<bool> TransactionTable::apply_step(const ExecutionContext& context,
     if (reply.state == kPrepared && has_voted_no(reply) && has_operations(kind)) {
       reply.state = kAborted;
     }
-    reply.is_contended |= kind == TransactionStep::kAbort &&
+    reply.is_contended |= kind == TransactionStep::kAbort && !is_ignored &&
                           command.step.operations.get_size() != 0 &&
                           must_delay_prepare(command.header.id.coordinator_id);
     if (command.header.locks_all_keys) {
@@ -216,9 +230,10 @@ std::optional<CommandReply> TransactionTable::find_early_reply(const Transaction
                        .timestamp = record.reply.timestamp,
                        .is_unpurged = is_fence && record.participants.get_size() != 0});
   }
-  if (is_fence && abort_search_ != nullptr && abort_search_->get_header().id == header.id &&
-      abort_search_->get_fence_index() >= index) {
-    return make_reply({.state = kPrepared});
+  if (is_fence && !header.is_one_round && abort_search_ != nullptr &&
+      abort_search_->get_header().id == header.id && abort_search_->get_fence_index() >= index) {
+    // Another replica may have voted yes.
+    return make_reply({.state = kPrepared, .is_timely = abort_search_->get_header().is_one_round});
   }
   return std::nullopt;
 }
@@ -245,6 +260,11 @@ Result<bool> TransactionTable::dispatch_step(const Step& step) {
       break;
     case TransactionStep::kFence:
       step.record.is_fenced = true;
+      // That must not depend on the vote, which a replica may have omitted. The home's own log
+      // orders an abort and the decision of its recovery.
+      step.record.reply.is_pinned |= step.header.is_one_round &&
+                                     step.record.reply.state == kPrepared &&
+                                     !lists_other_participants(step.record.participants);
       last_fence_time_ = step.timestamp;
       if (step.is_open()) step.record.reply.state = kAborted;
       break;
@@ -432,6 +452,8 @@ Result<bool> TransactionTable::prepare_work(const Step& step) {
     if (step.command.holds_rejected_work || !has_voted_no(reply)) {
       reply.state = kPrepared;
       reply.timestamp = step.timestamp;
+      reply.is_timely = !has_voted_no(reply) && is_prepare_timely(step.header, step.timestamp);
+      step.record.is_vote_unknown = step.context.discards_writes && work->body.has_checked_rows;
     }
   }
   step.record.reply = std::move(reply);
@@ -489,6 +511,8 @@ Result<void> TransactionTable::commit_work(const Step& step) {
 void TransactionTable::abort_attempt(const Step& step) {
   TransactionRecord& record = step.record;
   if (record.reply.state == kCommitted || record.is_executing) return;
+  if (record.reply.is_pinned && step.header.is_one_round) return;
+  record.reply.is_timely = record.reply.is_pinned = false;
   if (record.reply.state == kPrepared) {
     retain_staged_chunks(queue_.take_prepared_work(record.reply.timestamp));
     record.participants = {};
@@ -600,12 +624,14 @@ std::vector<UnresolvedTransaction> TransactionTable::list_unresolved(Timestamp c
   };
   for (const Work& work : queue_.get_prepared_work() | std::views::values) {
     add_transaction(Kind::kPrepared, work.id.coordinator_id);
+    transactions.back().min_commit_time = work.min_commit_time;
   }
   if (abort_search_ != nullptr && abort_search_->get_next_index()) {
     const TransactionHeader& header = abort_search_->get_header();
     add_transaction(Kind::kChecking, header.id.coordinator_id);
     transactions.back().is_fenced = static_cast<bool>(abort_search_->get_fence_index());
     transactions.back().participants = abort_search_->get_participants();
+    transactions.back().min_commit_time = header.min_commit_time;
     transactions.back().earlier_attempt_count = header.id.sequence - header.first_sequence;
   }
   for (const ClientId id : queue_.get_reservations() | std::views::keys) {

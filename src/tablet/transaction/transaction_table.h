@@ -27,6 +27,8 @@ struct TransactionRecord {
   /// Set while another participant may need this one's decision, or this one needs another's.
   SharedBytes participants;
   bool is_fenced = false;
+  /// The replica has omitted the dry run, because it discards writes. No flush follows that.
+  bool is_vote_unknown = false;
   /// Its work is ordered or parked.
   bool is_executing = false;
   /// The entries whose reply follows the execution. Not saved, since proposals end with a process.
@@ -45,6 +47,8 @@ struct UnresolvedTransaction {
   bool is_fenced = false;
   /// See TabletStep::participants.
   SharedBytes participants;
+  /// See TransactionHeader. Only for kPrepared and kChecking.
+  Timestamp min_commit_time;
   /// Only for kChecking.
   uint64_t earlier_attempt_count = 0;
 };

@@ -169,6 +169,11 @@ Result<void> validate_step_request(RpcMethod method, const TransactionRequest& r
         RETURN_IF_ERROR(decode_message<ParticipantList>(step.participants));
     }
   }
+  // A replica may have discarded staged chunks, and then votes no.
+  if (request.header.is_one_round &&
+      std::ranges::any_of(request.steps, &TabletStep::staged_chunk_count)) {
+    return make_error(ErrorCode::kInvalidArgument, "a commit in one round has no staged chunks");
+  }
   if (get_step_method(request.header) == method &&
       (method == kCatalogPrepareMethod ||
        std::ranges::none_of(request.steps, &TabletStep::is_removed_by_commit))) {

@@ -267,6 +267,7 @@ void TransactionResolver::start_recovery(Tablet& tablet, const UnresolvedTransac
                                   .table_id = tablet.get_descriptor()->table_id,
                                   .tablet_id = tablet.get_tablet_id(),
                                   .participants = transaction.participants,
+                                  .min_commit_time = transaction.min_commit_time,
                                   .is_committed = is_committed,
                                   .is_closed = is_closed(tablet.get_summary())},
                                  [this, key, is_committed](const Result<void>& recovered) {

@@ -50,6 +50,7 @@ Result<void> append_step(std::string& output, const TabletDescriptor& descriptor
                          size_t max_mark_bytes) {
   if (header.step != TransactionStep::kPrepare || header.is_decided_in_catalog)
     step.participants = {};
+  if (header.is_one_round) RETURN_IF_ERROR(gate.check_feature(kOneRoundCommitFeature));
   RETURN_IF_ERROR(check_schema_version(descriptor, step.tablet_id, step.schema_version));
   for (ByteReader reader(step.operations.get_view()); !reader.is_at_end();) {
     const OperationGroup group = read_group(reader);

@@ -5,6 +5,7 @@
 #include <array>
 #include <utility>
 
+#include "gateway/backend_client.h"
 #include "gateway/context/backend_context.h"
 #include "gateway/context/statement_context.h"
 #include "gateway/drain.h"
@@ -35,6 +36,9 @@ namespace {
 constexpr ssize_t kFlushMessageBytes = 5;
 /// A driver that sends each statement separately is slower than the backend.
 constexpr int kNextStatementTimeoutMilliseconds = 10;
+/// Bounds the delay of a request that arrives during the delivery of a commit, and that of the
+/// delivery's repetition.
+constexpr int kDeliveryPollMilliseconds = 2;
 
 }  // namespace
 
@@ -53,6 +57,8 @@ struct ClientReplies {
   bool is_committing_at_sync = false;
   /// A statement has been admitted since the last ReadyForQuery.
   bool is_request_admitted = false;
+  /// The last message is a ReadyForQuery that has not been flushed.
+  bool is_becoming_idle = false;
 };
 
 namespace {
@@ -106,6 +112,7 @@ int put_message(char type, const char* data, size_t size_bytes) {
     return 0;
   }
   observe_reply(type, {data, size_bytes});
+  replies.is_becoming_idle = type == PqMsg_ReadyForQuery;
   if (type == PqMsg_ReadyForQuery) {
     replies.is_request_admitted = false;
     release_statement_slot();
@@ -161,6 +168,30 @@ int poll_message_type() {
   return message_type;
 }
 
+/// Runs the client library until the tablets know of the last commit, or the next request arrives.
+void deliver_commits_while_idle() {
+  pollfd input{.fd = MyProcPort->sock, .events = POLLIN};
+  int timeout_milliseconds = kDeliveryPollMilliseconds;
+  while (has_undelivered_commits() && !ProcDiePending && pq_buffer_remaining_data() == 0 &&
+         poll(&input, 1, std::exchange(timeout_milliseconds, 0)) != 1) {
+    get_backend_client().deliver_commits(std::chrono::milliseconds(kDeliveryPollMilliseconds));
+  }
+}
+
+/// `query` is a Query or a PlannedStmt.
+bool is_write(const Node* query) {
+  const CmdType type = IsA(query, Query) ? reinterpret_cast<const Query*>(query)->commandType
+                                         : reinterpret_cast<const PlannedStmt*>(query)->commandType;
+  return type != CMD_SELECT && type != CMD_UTILITY;
+}
+
+int flush_replies() {
+  send_buffered_completion();
+  const int status = get_replies().socket_methods->flush();
+  if (std::exchange(get_replies().is_becoming_idle, false)) deliver_commits_while_idle();
+  return status;
+}
+
 void send_copy_output(BufFile* output) {
   if (BufFileSeek(output, 0, 0, SEEK_SET) != 0) {
     ereport(ERROR, errcode_for_file_access(), errmsg("could not rewind the output of COPY"));
@@ -183,10 +214,7 @@ void intercept_replies() {
   replies.socket_methods = PqCommMethods;
   PQcommMethods& methods = replies.intercepting_methods = *replies.socket_methods;
   methods.putmessage = put_message;
-  methods.flush = [] {
-    send_buffered_completion();
-    return get_replies().socket_methods->flush();
-  };
+  methods.flush = flush_replies;
   PqCommMethods = &methods;
 }
 
@@ -201,6 +229,9 @@ void admit_statement(const void* query) {
   start_statement_timer();
   // A later statement of the request may follow one that has committed.
   if (!std::exchange(get_replies().is_request_admitted, true)) reject_work_during_drain();
+  // Only a write is likely to call the client library soon.
+  if (query != nullptr && has_undelivered_commits() && !is_write(static_cast<const Node*>(query)))
+    get_backend_client().deliver_commits();
   enforce_session_group();
   acquire_statement_slot(static_cast<const Node*>(query));
   record_admission();
