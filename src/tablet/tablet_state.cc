@@ -709,6 +709,7 @@ StateSummary TabletState::get_summary() const {
           .has_open_transactions = !queue.is_empty() || transactions_.has_staged_chunks() ||
                                    transactions_.get_abort_search_index(),
           .has_only_plain_prepares = transactions_.has_only_plain_prepares(),
+          .has_parked_work = !queue.get_parked_work().empty(),
           .has_executable_work = queue.has_executable_work(),
           .has_unwritten_chunk = transactions_.has_unwritten_chunk(),
           .running_work = transactions_.find_running_work(),

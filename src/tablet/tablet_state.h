@@ -68,6 +68,8 @@ struct StateSummary {
   bool has_open_transactions = false;
   /// See TransactionTable::has_only_plain_prepares.
   bool has_only_plain_prepares = true;
+  /// Work waits for a locked or reserved key.
+  bool has_parked_work = false;
   bool has_executable_work = false;
   /// See TransactionTable::has_unwritten_chunk.
   bool has_unwritten_chunk = false;

@@ -14,9 +14,11 @@ SQL writes of one row got 40003 beside a swap of their table in three later hist
 | 10401 | A decommissioning and a reboot | Not atomic | `STALE_CATALOG` |
 | 10402 | A rolling restart | A block | `SCHEMA_MISMATCH` |
 
-**Cause.** Not traced: the logs have no line for that attempt. `resolve_execution` gives that error if an attempt had an ambiguous result, and its tablet was then deleted without a successor.
-One candidate is an attempt that [entered the log before the reservation](limits-of-table-locks.md), on a replica that was deleted before it had learned the decision.
+**Cause.** `resolve_execution` gives that error if an attempt had an ambiguous result, and its tablet was then deleted without a successor. The logs have no line for those attempts, so two causes come from reading:
 
-**Attempt.** Without faults, 10,012 such transactions beside 111 such rewrites had no unknown outcome. The broken link was not tried.
+| The attempt | State |
+|---|---|
+| Waited for a reserved key when its tablet was closed. That needs no fault, and fits seed 5108: the block's `UPDATE` can reserve keys, for 0.7 s | [Fixed](../fixed/transactions/parked-write-is-deleted-with-tablet.md) |
+| Was with a leader that paused, restarted or lost its connection until the other replicas were deleted. That fits the paused server of another history, and the restarts above | Open. Only the deleted tablet's records could tell. Those of producers are archived first, but not those of other writers |
 
-**Test.** None, because no schedule is known.
+**Test.** None for the second cause.

@@ -40,7 +40,9 @@ bool has_only_plain_prepares(const StateSummary& summary) {
 }
 
 bool is_drained(const StateSummary& summary) {
-  return summary.first_undecided_time == kMaxTimestamp && summary.unpurged_count == 0;
+  // The client of parked work learns only from its execution that it has had no effect.
+  return summary.first_undecided_time == kMaxTimestamp && summary.unpurged_count == 0 &&
+         !summary.has_parked_work;
 }
 
 }  // namespace
@@ -222,7 +224,11 @@ bool TransactionResolver::is_due(const Tablet& tablet, const UnresolvedTransacti
   }
   const Duration idle_duration = target_.loop.get_monotonic_time() - last_time;
   if (transaction.kind == Kind::kStaged) return idle_duration > kStagingTimeout;
-  if (transaction.kind == Kind::kReserved) return idle_duration > kCoordinatorTimeout;
+  if (transaction.kind == Kind::kReserved) {
+    // No attempt can use the keys of a closed tablet.
+    const StateSummary& summary = tablet.get_summary();
+    return idle_duration > kCoordinatorTimeout || (is_closed(summary) && summary.has_parked_work);
+  }
   // Real timeouts grow with the attempts, so the injected ones must not end all of them either.
   if (transaction.id.sequence % 2 == 0 && environment_.should_inject_fault("tserver.resolve_early"))
     return true;
