@@ -51,9 +51,23 @@ SnapshotChoice::SnapshotChoice(Context& context, TabletSet tablets, Duration ret
   if (checks == SnapshotChecks::kRoutes) sampled_tablets_ = sample_tablets();
   if (checks == SnapshotChecks::kAllRoutes) sampled_tablets_ = tablets_.tablets;
   confirmation_.emplace(context_, TabletSet{tablets_.owners, sampled_tablets_}, retry_timeout_);
-  confirmation_->start_calls([this](const Result<void>& confirmed) {
-    confirmed && !tablets_.owners.empty() ? fetch_timestamp() : finish_choice(confirmed);
-  });
+  awaits_confirmation_ = true;
+  confirmation_->start_calls(std::bind_front(&SnapshotChoice::handle_confirmation, this));
+  if (!tablets_.owners.empty()) fetch_timestamp();
+}
+
+void SnapshotChoice::handle_confirmation(const Result<void>& confirmed) {
+  // An older snapshot would be correct too, but costs more to read, and may leave the history.
+  static constexpr Duration kMaxFetchAge = std::chrono::milliseconds(100);
+  awaits_confirmation_ = false;
+  if (!confirmed || tablets_.owners.empty()) {
+    fetch_.reset();
+    refresh_timer_.cancel_timer();
+    return finish_choice(confirmed);
+  }
+  if (!fetch_end_time_) return;
+  *fetch_end_time_ > context_.scheduler.get_time() - kMaxFetchAge ? check_versions()
+                                                                  : fetch_timestamp();
 }
 
 // The sample is random so that the servers share these requests.
@@ -87,9 +101,12 @@ void SnapshotChoice::fetch_timestamp() {
   fetch_ = context_.timestamps.fetch_snapshot(
       issued_.timestamp, retry_timeout_, [this](const Result<IssuedTimestamp>& issued) {
         refresh_timer_.cancel_timer();
-        if (!issued) return finish_choice(std::unexpected(issued.error()));
-        issued_ = *issued;
-        check_versions();
+        if (issued) issued_ = *issued;
+        if (awaits_confirmation_) {
+          fetch_end_time_ = issued ? context_.scheduler.get_time() : MonotonicTime::min();
+          return;
+        }
+        issued ? check_versions() : finish_choice(std::unexpected(issued.error()));
       });
 }
 

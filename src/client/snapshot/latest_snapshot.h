@@ -27,8 +27,8 @@ class LeaderConfirmation : public FanOut {
 enum class SnapshotChecks : uint8_t {
   /// For a scan that follows at once, and so finds stale routes by itself.
   kNone,
-  /// One tablet of each table shows before the fetch that the table was not truncated or dropped,
-  /// and after it that the table has no newer range.
+  /// One tablet of each table shows beside the fetch that the table was not truncated or dropped,
+  /// and after both that the table has no newer range.
   kRoutes,
   /// The same with every tablet, so it fails if any sample of kRoutes would.
   kAllRoutes,
@@ -50,6 +50,8 @@ class SnapshotChoice {
   /// Returns one tablet of each table, with a healthy leader if possible.
   std::vector<RemoteTablet*> sample_tablets() const;
   void fetch_timestamp();
+  /// Uses the result of the fetch that ran beside the confirmation, if that is recent.
+  void handle_confirmation(const Result<void>& confirmed);
   /// Repeats during the fetch, since every server that the client knows may have left the cluster.
   void schedule_route_refresh();
   void check_versions();
@@ -63,6 +65,9 @@ class SnapshotChoice {
   Callback<void> on_done_;
   std::optional<LeaderConfirmation> confirmation_;
   TimestampClient::PendingFetch fetch_;
+  bool awaits_confirmation_ = false;
+  /// Set once a fetch has ended while awaits_confirmation_. A failed one counts as old.
+  std::optional<MonotonicTime> fetch_end_time_;
   Timer refresh_timer_;
   IssuedTimestamp issued_;
   std::list<VersionCheck> version_checks_;

@@ -222,6 +222,13 @@ TEST_F(TakeoverTest, skewed_round_trips_move_no_leadership) {
   EXPECT_EQ(count_takeovers(), initial_count);
 }
 
+TEST_F(TakeoverTest, the_latest_snapshot_takes_two_round_trips) {
+  start_servers(3);
+  const MonotonicTime start_time = get_time();
+  for (int count = 0; count < 100; ++count) get_latest_snapshot();
+  EXPECT_LT((get_time() - start_time) / 100, 7ms);
+}
+
 TEST_F(TakeoverTest, a_transaction_continues_at_the_new_leader) {
   start_servers(6);
   find_leader(0).get_machine().set_paused(true);
