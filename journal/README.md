@@ -45,6 +45,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [One fence record, and the life of the timestamp tablet](design/fence-record.md)
 - [Timestamp fetches beside a slow voter](design/fetch-latency.md)
 - [Few peers, and few packets between them](design/few-peers.md)
+- [Resuming without lost voters or a missing machine](design/fewer-operator-steps.md)
 - [When tablets flush](design/flush-scheduling.md)
 - [What a server does without disk space](design/full-disks.md)
 - [One catalog on every gateway](design/gateway-fence.md)

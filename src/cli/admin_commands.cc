@@ -52,8 +52,24 @@ std::string describe_state(const pb::ServerStatus& server) {
   return state + (server.mode() == pb::SERVER_MODE_MAINTENANCE ? ", maintenance" : ", leaving");
 }
 
+void print_leaderless_status(MasterConnection& masters) {
+  fmt::println("{:<24}{}", "MASTER", "STATE");
+  for (const auto& [address, state] : masters.describe_masters())
+    fmt::println("{:<23} {}", address, state);
+  fmt::println(
+      "\nCritical: no master leads. Start the servers that are down. If one cannot return after a "
+      "power loss, see `nyala trust-disk`.");
+}
+
 Result<void> print_status(MasterConnection& masters, const AdminArguments& arguments) {
-  ASSIGN_OR_RETURN(const auto status, masters.run_call(kGetClusterStatusMethod));
+  const Result<pb::GetClusterStatusResponse> response = masters.run_call(kGetClusterStatusMethod);
+  if (!response && !arguments.prints_json &&
+      (response.error().code == ErrorCode::kUnavailable ||
+       response.error().code == ErrorCode::kTimedOut)) {
+    print_leaderless_status(masters);
+  }
+  RETURN_IF_ERROR(response);
+  const pb::GetClusterStatusResponse& status = *response;
   if (arguments.prints_json) return print_json(status);
   fmt::println("Cluster {}\n\n{:<24}{:<18}{}", format_hex_id(status.cluster_id()), "MASTER", "ID",
                "STATE");

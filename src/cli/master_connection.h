@@ -1,6 +1,7 @@
 // Blocking calls to the masters, for commands.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 
 #include "cli/connection_options.h"
@@ -28,6 +29,24 @@ class MasterConnection {
   Result<Response> run_call(ProtobufMethod<Request, Response> method, const Request& request = {},
                             Duration timeout = std::chrono::seconds(15)) {
     return client_->run_call(method, request, timeout);
+  }
+
+  /// Returns each master's address with its reason for not answering a status request, or "leader".
+  std::vector<std::pair<Address, std::string>> describe_masters() {
+    constexpr Duration kTimeout = std::chrono::seconds(2);
+    std::vector<std::pair<Address, std::string>> states;
+    RpcClient rpc_client(*environment_);
+    for (const Address& address : client_->get_addresses()) {
+      rpc_client.send_call(address, kGetClusterStatusMethod.id, {}, kTimeout,
+                           [&states, address](const Result<SharedBytes>& response) {
+                             states.emplace_back(address,
+                                                 response ? "leader" : response.error().message);
+                           });
+    }
+    environment_->get_loop().run_until(
+        [&] { return states.size() == client_->get_addresses().size(); }, 2 * kTimeout);
+    std::ranges::sort(states);
+    return states;
   }
 
   /// Asks the server itself. A refused connection may come from a firewall, so it is repeated

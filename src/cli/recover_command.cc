@@ -21,6 +21,7 @@ struct RecoverArguments {
   bool accepts_data_loss = false;
   bool accepts_resends = false;
   bool deletes_leftovers = false;
+  bool replaces_timestamp_voters = false;
 };
 
 struct TabletCounts {
@@ -29,17 +30,19 @@ struct TabletCounts {
 };
 
 /// Servers that only the masters cannot reach would keep serving beside the recovered tablets.
+Result<void> check_server_is_down(MasterConnection& masters, const Address& address) {
+  ASSIGN_OR_RETURN(const ProbeResult probe, masters.probe_tablet_server(address));
+  if (probe != ProbeResult::kAnswered) return {};
+  return make_error(ErrorCode::kInvalidArgument,
+                    "nothing was changed: {} runs, although the masters do not hear it. Repair its "
+                    "network, or stop it for good",
+                    address);
+}
+
 Result<void> check_lost_servers_are_down(MasterConnection& masters) {
   ASSIGN_OR_RETURN(const auto plan, masters.run_call(kRecoverTabletsMethod));
   for (const auto& server : plan.lost_servers()) {
-    if (server.has_successor()) continue;
-    ASSIGN_OR_RETURN(const ProbeResult probe, masters.probe_tablet_server(server.address()));
-    if (probe == ProbeResult::kAnswered) {
-      return make_error(ErrorCode::kInvalidArgument,
-                        "nothing was changed: {} runs, although the masters do not hear it. Repair "
-                        "its network, or stop it for good",
-                        server.address());
-    }
+    if (!server.has_successor()) RETURN_IF_ERROR(check_server_is_down(masters, server.address()));
   }
   return {};
 }
@@ -95,8 +98,12 @@ TabletCounts print_tablets(const pb::RecoverTabletsResponse& response) {
     fmt::println("Table {}: its rows from before a rewrite survive, as the table {}",
                  former.table_name(), former.recovered_name());
   }
-  if (response.has_timestamp_tablet())
-    fmt::println("The timestamp tablet: needs new voters without the lost servers");
+  if (response.has_timestamp_tablet()) {
+    fmt::println("The timestamp tablet: needs new voters without the lost servers{}",
+                 response.tablets().empty() && response.unavailable_tablet_count() == 0
+                     ? ". --replace-timestamp-voters loses nothing"
+                     : "");
+  }
   return counts;
 }
 
@@ -176,9 +183,51 @@ Result<void> adopt_tablets(MasterConnection& masters, const pb::RecoverTabletsRe
                     adoption.wait_reason().empty() ? "the catalog" : adoption.wait_reason());
 }
 
+Result<void> replace_timestamp_voters(MasterConnection& masters) {
+  ASSIGN_OR_RETURN(const auto status, masters.run_call(kGetClusterStatusMethod));
+  for (const pb::ServerStatus& server : status.servers()) {
+    const auto is_successor = [&](const pb::ServerStatus& other) {
+      return other.is_live() && other.address() == server.address();
+    };
+    if (server.has_timestamp_replica() && std::ranges::none_of(status.servers(), is_successor))
+      RETURN_IF_ERROR(check_server_is_down(masters, server.address()));
+  }
+  pb::RecoverTabletsRequest request;
+  request.set_replaces_timestamp_voters(true);
+  ASSIGN_OR_RETURN(const auto response, masters.run_call(kRecoverTabletsMethod, request));
+  if (!response.replaces_timestamp_voters()) {
+    return make_error(
+        ErrorCode::kUnsupported,
+        "--replace-timestamp-voters needs a leading master of release 0.7.0 or later");
+  }
+  if (!response.has_timestamp_tablet()) {
+    fmt::println("Nothing was changed: most timestamp voters are live.");
+    return {};
+  }
+  RETURN_IF_ERROR(restart_tablets(masters, request, [](const Adoption&) {}));
+  fmt::println("The timestamp tablet has new voters. The servers that are down may return.");
+  return {};
+}
+
+/// Returns an error if a tablet lacks a majority, which the plan omits during the grace period.
+Result<void> check_tablets_are_available(const pb::RecoverTabletsResponse& response) {
+  const uint32_t tablet_count = response.unavailable_tablet_count();
+  if (tablet_count == 0 && !response.is_timestamp_tablet_unavailable()) return {};
+  if (tablet_count == 0) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the timestamp tablet has no majority. Start its voters, or repeat with "
+                      "--replace-timestamp-voters");
+  }
+  return make_error(ErrorCode::kUnavailable,
+                    "{} tablets have no majority, but their servers count as lost only once they "
+                    "have been replaced, or down for the repair grace period outside maintenance",
+                    tablet_count);
+}
+
 Result<void> recover_cluster(const RecoverArguments& arguments) {
   ASSIGN_OR_RETURN(const auto endpoint, resolve_endpoint(arguments.connection));
   ASSIGN_OR_RETURN(auto masters, MasterConnection::create_connection(endpoint));
+  if (arguments.replaces_timestamp_voters) return replace_timestamp_voters(masters);
   if (arguments.accepts_data_loss) RETURN_IF_ERROR(check_lost_servers_are_down(masters));
   pb::RecoverTabletsRequest request;
   request.set_accepts_data_loss(arguments.accepts_data_loss);
@@ -194,10 +243,10 @@ Result<void> recover_cluster(const RecoverArguments& arguments) {
   print_plan(response.adoption());
   const bool has_restarts = response.has_timestamp_tablet() || !response.tablets().empty();
   if (!has_restarts) {
-    fmt::println(
-        "No tablet has lost its majority. A server counts as lost once it has been "
-        "replaced, or down for the repair grace period.");
-    if (!response.adoption().is_pending()) return {};
+    const Result<void> available = check_tablets_are_available(response);
+    if (available) fmt::println("No tablet has lost its majority.");
+    if (!response.adoption().is_pending())
+      return arguments.accepts_resends ? Result<void>() : available;
   }
   if (!arguments.accepts_data_loss) {
     if (!has_restarts && arguments.accepts_resends) return {};
@@ -233,13 +282,18 @@ void add_recover_command(CLI::App& app) {
   CLI::Option* acceptance = command->add_flag(
       "--accept-data-loss", arguments->accepts_data_loss,
       "Act, although acknowledged writes may be lost (default: only print the plan)");
-  command->add_flag(
+  CLI::Option* resends = command->add_flag(
       "--accept-resends", arguments->accepts_resends,
       "Let producers write where their records are lost, although a resend applies again");
   command
       ->add_flag("--delete-leftovers", arguments->deletes_leftovers,
                  "Delete the tablets that can join no table")
       ->needs(acceptance);
+  command
+      ->add_flag(
+          "--replace-timestamp-voters", arguments->replaces_timestamp_voters,
+          "Only replace a majority of the timestamp voters that is down, which loses nothing")
+      ->excludes(acceptance, resends);
   set_command_action(*command, [arguments] { return recover_cluster(*arguments); });
 }
 

@@ -27,6 +27,11 @@ struct ServerOptions {
   /// One per disk for the replicas of tables, which are otherwise in data_directory. It may include
   /// that. They are not created, because an absent one may be a disk that is not mounted.
   std::vector<std::string> replica_directories;
+  /// The operator's promise that no directory is ever restored from an image or copied. A rebooted
+  /// server then votes at once, as in plain Raft, so a cluster resumes after a power loss without a
+  /// missing machine. It is off because a restored disk could then lose acknowledged writes. See
+  /// journal/design/fewer-operator-steps.md.
+  bool trusts_disk_after_reboot = false;
   /// The server sets server_id, address, the directories and the callbacks.
   ReplicaHostOptions replication;
   /// Returns the same contents for an ID until the machine reboots. See map_boot_record.

@@ -93,6 +93,12 @@ Result<void> ServerCore::open_host() {
   const pb::ServerIdentity& identity = directory_.get_identity();
   const DiskState disk{host->get_wal_position().value, identity.last_path(), identity.boot_token()};
   ASSIGN_OR_RETURN(auto boot_record, options_.open_boot_record(get_server_id(), disk));
+  // Any evidence against the disk still counts, and so does another path or address.
+  if (options_.trusts_disk_after_reboot && boot_record->token == 0 &&
+      boot_record->wal_position == 0 && identity.last_path() == directory_.get_path() &&
+      identity.last_address() == options_.get_advertised_address()) {
+    boot_record->token = identity.boot_token();
+  }
   // Without its peers' disk generations, this server could form a majority with the old copy of
   // one.
   if (!stale_disk_detector_.has_loaded_state())

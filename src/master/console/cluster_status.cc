@@ -40,7 +40,8 @@ void add_timestamp_problems(Status& status) {
                             fmt::join(tablet.awaited_addresses(), ", ")));
   } else if (tablet.health().unavailable_count() > 0) {
     add_problem(status, true,
-                "the timestamp tablet has no majority, so no table can be read or written");
+                "the timestamp tablet has no majority, so no table can be read or written: "
+                "start its voters, or see `nyala recover`");
   }
 }
 
@@ -61,12 +62,15 @@ void add_server_problems(const ClusterView& view, Status& status) {
     }
     if (!master.is_live()) add_problem(status, false, fmt::format("master {} is down", address));
   }
+  // Every server rejects writes then, whatever its flushes do.
+  const bool lacks_timestamps = status.timestamp_tablet().health().unavailable_count() > 0 ||
+                                !status.timestamp_tablet().awaited_addresses().empty();
   for (const pb::ServerStatus& server : status.servers()) {
     if (!server.is_live() && !server.is_replaced()) {
       add_problem(status, false, fmt::format("tablet server {} is down", server.address()));
     } else if (server.is_live() && view.get_server({server.server_id()}).is_disk_full) {
       add_problem(status, false, fmt::format("the disk of {} is full", server.address()));
-    } else if (server.is_live() && !server.is_memory_full() &&
+    } else if (server.is_live() && !server.is_memory_full() && !lacks_timestamps &&
                has_rejected_writes(view.get_server({server.server_id()}))) {
       add_problem(
           status, false,

@@ -465,6 +465,11 @@ void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
       (catalog.get_timestamp_tablet().tablet_id() == 0 && !catalog.get_servers().empty())) {
     return reply(make_error(ErrorCode::kUnavailable, "the tablet servers are still reporting"));
   }
+  if (request.replaces_timestamp_voters()) {
+    Result<RecoveryPlan> plan =
+        plan_voter_replacement(catalog, coordinator_.get_view(), coordinator_.get_options());
+    return plan ? execute_recovery(*std::move(plan), reply) : reply(std::unexpected(plan.error()));
+  }
   RecoveryPlan plan = plan_recovery(catalog, coordinator_.get_view(), coordinator_.get_options());
   if (!request.accepts_data_loss()) {
     plan.abandonment.Clear();
@@ -486,11 +491,16 @@ void ServerService::recover_tablets(const pb::RecoverTabletsRequest& request,
   }
   plan.abandonment.set_accepts_resends(request.accepts_resends() &&
                                        !plan.description.lost_record_tables().empty());
+  execute_recovery(std::move(plan), reply);
+}
+
+void ServerService::execute_recovery(RecoveryPlan plan,
+                                     const Reply<pb::RecoverTabletsResponse>& reply) {
   if (plan.abandonment.ByteSizeLong() == 0) return reply(plan.description);
   plan.abandonment.set_timestamp(coordinator_.get_view().get_timestamp().value);
   for (const TabletId tablet_id : plan.commands | std::views::keys) {
     // An unlisted tablet has no other record of its members.
-    if (catalog.get_tablets().contains(tablet_id))
+    if (replica_.get_catalog().get_tablets().contains(tablet_id))
       coordinator_.get_view().forget_membership(tablet_id);
   }
   pb::CatalogEntry entry;

@@ -12,6 +12,8 @@
 
 namespace nyala {
 
+struct RecoveryPlan;
+
 /// Thread ownership: the event loop.
 class ServerService {
  public:
@@ -43,6 +45,7 @@ class ServerService {
                        Reply<pb::SetServerModeResponse> reply);
   void recover_tablets(const pb::RecoverTabletsRequest& request,
                        Reply<pb::RecoverTabletsResponse> reply);
+  void execute_recovery(RecoveryPlan plan, const Reply<pb::RecoverTabletsResponse>& reply);
 
   /// Returns true if the registration must wait for `nyala trust-disk` or for the original's
   /// answer.

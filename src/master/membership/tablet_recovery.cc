@@ -39,6 +39,15 @@ bool blocks_deletion(const ServerLoad* voter) {
          (voter->record->is_replaced() || voter->record->mode() == pb::SERVER_MODE_DECOMMISSIONING);
 }
 
+using ServerPredicate = bool (*)(const ServerLoad*);
+
+bool has_failed(const ServerLoad* server) { return server->has_failed; }
+bool is_down(const ServerLoad* server) { return !server->is_live; }
+
+bool lacks_live_majority(const ServerList& voters) {
+  return !voters.empty() && 2 * std::ranges::count_if(voters, is_down) >= std::ssize(voters);
+}
+
 class RecoveryPlanner {
  public:
   RecoveryPlanner(const Catalog& catalog, const ClusterView& view, const MasterOptions& options)
@@ -61,7 +70,30 @@ class RecoveryPlanner {
       if (has_lost_records(table.removed_producers(), view_.get_timestamp()))
         plan_.description.add_lost_record_tables(table.definition().name());
     }
-    plan_timestamp_tablet();
+    plan_timestamp_tablet(has_failed);
+    plan_.description.set_is_timestamp_tablet_unavailable(has_lost_timestamp_majority(is_down));
+    return finish_plan();
+  }
+
+  Result<RecoveryPlan> make_replacement_plan() && {
+    plan_.description.set_replaces_timestamp_voters(true);
+    plan_timestamp_tablet(is_down);
+    if (plan_.abandonment.ByteSizeLong() == 0) return finish_plan();
+    // A live majority ignores its other replicas once it has adopted the new timestamp tablet.
+    for (const pb::TabletRecord& tablet : catalog_.get_tablets() | std::views::values) {
+      if (!tablet.keeper_ids().empty() ||
+          !lacks_live_majority(load_.list_voters(tablet.membership())))
+        continue;
+      return make_error(ErrorCode::kConflict,
+                        "nothing was changed: tablet {} has no live majority either. Start its "
+                        "servers, or see `nyala recover`",
+                        tablet.tablet_id());
+    }
+    return finish_plan();
+  }
+
+ private:
+  RecoveryPlan finish_plan() {
     plan_.abandonment.mutable_server_ids()->Add(abandoned_ids_.begin(), abandoned_ids_.end());
     for (const pb::Member& member : unknown_servers_) {
       if (abandoned_ids_.contains(member.server_id()) ||
@@ -72,7 +104,6 @@ class RecoveryPlanner {
     return std::move(plan_);
   }
 
- private:
   void describe_lost_server(const ServerLoad& lost, const pb::Membership& membership) {
     if (!described_ids_.insert(lost.server_id).second) return;
     pb::RecoverTabletsResponse::LostServer& server = *plan_.description.add_lost_servers();
@@ -124,8 +155,12 @@ class RecoveryPlanner {
     const bool is_interrupted =
         std::max(tablet.recovery_epoch(), tablet_view.recovery_epoch) <
         get_tablet_fence(catalog_.get_fence(), {tablet.tablet_id()}).recovery_epoch();
-    if (voters.empty() || (2 * failed_count < voters.size() && !is_interrupted) ||
-        view_.find_leader(tablet_view) != nullptr) {
+    if (voters.empty() || view_.find_leader(tablet_view) != nullptr) return;
+    if (2 * failed_count < voters.size() && !is_interrupted) {
+      if (!tablet.is_dropped() && lacks_live_majority(voters)) {
+        plan_.description.set_unavailable_tablet_count(
+            plan_.description.unavailable_tablet_count() + 1);
+      }
       return;
     }
     if (tablet.is_dropped() && std::ranges::none_of(voters, blocks_deletion)) return;
@@ -295,11 +330,12 @@ class RecoveryPlanner {
     *plan_.abandonment.add_fenced_tablets() = std::move(fence);
   }
 
-  bool has_lost_timestamp_majority(const ServerList& voters) const {
+  bool has_lost_timestamp_majority(ServerPredicate is_lost) {
     const pb::TabletRecord& tablet = catalog_.get_timestamp_tablet();
+    const ServerList voters = load_.list_voters(tablet.membership());
     const TabletView& tablet_view = view_.get_tablet({tablet.tablet_id()});
     const size_t lost_count = std::ranges::count_if(voters, [&](const ServerLoad* voter) {
-      if (!voter->is_live) return voter->has_failed;
+      if (!voter->is_live) return is_lost(voter);
       const ReplicaView* replica = tablet_view.find_replica(voter->server_id);
       if (replica != nullptr && replica->state != pb::REPLICA_STATE_FAILED) return false;
       // Otherwise the masters still create the replica.
@@ -311,11 +347,11 @@ class RecoveryPlanner {
 
   /// A survivor's clock is no bound of the issued timestamps, so the tablet is replaced. The failed
   /// servers are only declared lost: they may return with other tablets' data.
-  void plan_timestamp_tablet() {
+  void plan_timestamp_tablet(ServerPredicate is_lost) {
     const pb::TabletRecord& tablet = catalog_.get_timestamp_tablet();
     const ServerList voters = load_.list_voters(tablet.membership());
     std::set<ServerId> required_ids;
-    if (has_lost_timestamp_majority(voters)) {
+    if (has_lost_timestamp_majority(is_lost)) {
       plan_.abandonment.set_lost_timestamp_tablet_id(tablet.tablet_id());
       for (const ServerLoad* voter : voters) required_ids.insert(voter->server_id);
       for (const auto& [server_id, server] : catalog_.get_servers()) {
@@ -327,7 +363,7 @@ class RecoveryPlanner {
     for (const ServerId server_id : required_ids) {
       auto& description = *plan_.description.mutable_timestamp_tablet();
       const ServerLoad& server = load_.get_server(server_id);
-      if (server.has_failed) {
+      if (is_lost(&server)) {
         describe_lost_server(server, tablet.membership());
         plan_.abandonment.add_lost_server_ids(server_id.value);
       } else if (!server.is_live) {
@@ -355,6 +391,11 @@ class RecoveryPlanner {
 RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
                            const MasterOptions& options) {
   return RecoveryPlanner(catalog, view, options).make_plan();
+}
+
+Result<RecoveryPlan> plan_voter_replacement(const Catalog& catalog, const ClusterView& view,
+                                            const MasterOptions& options) {
+  return RecoveryPlanner(catalog, view, options).make_replacement_plan();
 }
 
 }  // namespace nyala

@@ -19,4 +19,9 @@ struct RecoveryPlan {
 RecoveryPlan plan_recovery(const Catalog& catalog, const ClusterView& view,
                            const MasterOptions& options);
 
+/// Replaces only the timestamp tablet, if half of its voters are down. That gives up no disk, and
+/// loses no write even if those servers run. Error: kConflict if they could commit to a tablet.
+Result<RecoveryPlan> plan_voter_replacement(const Catalog& catalog, const ClusterView& view,
+                                            const MasterOptions& options);
+
 }  // namespace nyala

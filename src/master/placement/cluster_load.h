@@ -37,6 +37,8 @@ struct ServerLoad {
   bool awaits_rack = false;
   /// Its replicas must be replaced although it is live: see ClusterView::is_server_stalled.
   bool is_stalled = false;
+  /// See ServerView::is_slow.
+  bool is_slow = false;
   bool is_disk_full = false;
   /// It is live, and its disk is too full to create a replica.
   bool rejects_replicas = false;

@@ -11,6 +11,8 @@ namespace {
 
 constexpr size_t kSmallVoterCount = 3;
 constexpr size_t kLargeVoterCount = 5;
+/// With the default width of copysets, this many servers have five that share no tablet.
+constexpr int kMinSeparatedServerCount = 30;
 
 /// Lower is better.
 enum class Suitability : uint8_t {
@@ -121,9 +123,14 @@ std::vector<ServerId> list_unreported_majority(const Catalog& catalog, const Clu
   return server_ids;
 }
 
-}  // namespace
+bool shares_tablet(const ServerLoad& server, const ServerList& others) {
+  return std::ranges::any_of(others, [&](const ServerLoad* other) {
+    return other != &server && server.peer_ids.contains(other->server_id);
+  });
+}
 
-ServerList choose_timestamp_voters(ClusterLoad& load, const pb::Membership& membership) {
+ServerList select_voters(ClusterLoad& load, const pb::Membership& membership,
+                         bool separates_voters) {
   const ServerList voters = load.list_voters(membership);
   const auto get_suitability = [&](const ServerLoad* server) {
     return assess_server(*server, std::ranges::contains(voters, server));
@@ -136,17 +143,34 @@ ServerList choose_timestamp_voters(ClusterLoad& load, const pb::Membership& memb
     if (suitability == Suitability::kUsable) usable_servers.push_back(&server);
   }
   const size_t voter_count = std::min(choose_voter_count(usable_servers), candidates.size());
+  // One slow voter costs a fetch little, and some server is nearly always slow.
+  const bool replaces_slow_voters = std::ranges::count_if(voters, &ServerLoad::is_slow) > 1;
   ServerList selected;
   while (selected.size() < voter_count) {
     selected.push_back(std::ranges::min(candidates, {}, [&](const ServerLoad* server) {
       return std::tuple(
           get_suitability(server), count_domain_conflicts(*server, selected, voter_count),
+          separates_voters && shares_tablet(*server, selected), server->is_slow && (replaces_slow_voters || !std::ranges::contains(voters, server)),
           !std::ranges::contains(voters, server), !find_member(membership, server->server_id),
           count_broken_links(*server, selected), count_new_peers(*server, selected));
     }));
     std::erase(candidates, selected.back());
   }
   return selected;
+}
+
+}  // namespace
+
+ServerList choose_timestamp_voters(ClusterLoad& load, const pb::Membership& membership) {
+  // A partial separation depends on the order of the choices, and could move voters forever.
+  if (std::ranges::count_if(load.get_servers(), &ServerLoad::is_active) >=
+      kMinSeparatedServerCount) {
+    const ServerList voters = select_voters(load, membership, /*separates_voters=*/true);
+    if (std::ranges::none_of(voters,
+                             [&](const auto* voter) { return shares_tablet(*voter, voters); }))
+      return voters;
+  }
+  return select_voters(load, membership, /*separates_voters=*/false);
 }
 
 bool can_add_voter(const ServerList& voters, const ServerList& expected_voters) {

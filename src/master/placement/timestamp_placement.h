@@ -12,7 +12,8 @@ namespace nyala {
 
 /// Returns the servers that should vote, given the current `membership`: 5 if that many are usable,
 /// and otherwise up to 3. With three racks, none holds a majority. A voter stays unless it is
-/// leaving or another server shares fewer failure domains.
+/// leaving, another server shares fewer failure domains, or it is one of several slow voters. In a
+/// large cluster, no two share a tablet, so that their loss leaves every tablet a majority.
 ServerList choose_timestamp_voters(ClusterLoad& load, const pb::Membership& membership);
 
 /// True if one of `expected_voters` is not among `voters`, and can be added now.

@@ -52,6 +52,25 @@ TEST(TimestampPlacementTest, shares_machines_rather_than_give_a_rack_a_majority)
   EXPECT_EQ(count_voters_by_rack(model).front(), 2);
 }
 
+TEST(TimestampPlacementTest, no_two_voters_of_a_large_cluster_share_a_tablet) {
+  for (const size_t server_count : {30, 60, 100}) {
+    ClusterModel model;
+    model.add_servers(server_count, 3);
+    model.create_table(20 * server_count);
+    ASSERT_TRUE(model.run_until_idle(60s));
+    EXPECT_EQ(count_voters_by_rack(model), (std::vector<size_t>{2, 2, 1}));
+    ClusterLoad load = model.compute_load();
+    const ServerList voters =
+        load.list_voters(model.get_catalog().get_timestamp_tablet().membership());
+    for (const pb::TabletRecord& tablet : model.get_catalog().get_tablets() | std::views::values) {
+      const auto is_replica = [&](const ServerLoad* voter) {
+        return find_member(tablet.membership(), voter->server_id) != nullptr;
+      };
+      ASSERT_LE(std::ranges::count_if(voters, is_replica), 1) << "server_count=" << server_count;
+    }
+  }
+}
+
 TEST(TimestampPlacementTest, new_servers_in_known_racks_change_no_voter) {
   ClusterModel model;
   model.add_servers(9, 3);

@@ -51,6 +51,8 @@ void add_shared_flags(CLI::App& app, ProcessOptions& options) {
                  "On a tmpfs that lasts until the machine reboots")
       ->envname("NYALA_RUNTIME_DIRECTORY")
       ->capture_default_str();
+  app.add_flag("--trust-disk-after-reboot", server.trusts_disk_after_reboot,
+               "Declare that the directories are never restored from an image or copied");
   // CLI11 would ignore an environment variable that a validator rejects.
   app.final_callback([&options] {
     if (const Result<void> result = check_local_path(options.runtime_directory); !result)

@@ -195,7 +195,11 @@ def test_recovered_masters_adopt_a_missed_recovery_of_a_tablet(create_cluster):
     command = read_survivor_command(cluster)
     cluster.kill_nodes("master-1", *lost_names)
     cluster.start_nodes("tserver-0")
-    wait_until(lambda: "Recovered" in cluster.run_command("recover", "--accept-data-loss").stdout)
+    wait_until(
+        lambda: (
+            "Recovered" in cluster.run_command("recover", "--accept-data-loss", check=False).stdout
+        )
+    )
     cluster.start_nodes(*lost_names)
     wait_until_healthy(cluster)
     with start_recovery(cluster, command) as survivor:

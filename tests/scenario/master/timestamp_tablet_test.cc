@@ -24,6 +24,12 @@ class TimestampTabletTest : public DiskTest {
     return run_call(kSetServerModeMethod, request);
   }
 
+  Result<pb::RecoverTabletsResponse> replace_voters() {
+    pb::RecoverTabletsRequest request;
+    request.set_replaces_timestamp_voters(true);
+    return run_call(kRecoverTabletsMethod, request);
+  }
+
   /// Servers 0 to 4 are the voters, and servers 5 and 6 each have the only replica of one table.
   std::array<TableHandle, 2> start_with_separate_voters() {
     options_.master.balance_delay = 1h;
@@ -206,6 +212,113 @@ TEST_F(TimestampTabletTest, its_successor_waits_for_the_clock_of_every_server_th
   check_ok(get_tserver(5).start_server());
   EXPECT_GT(check_ok(insert_rows(tables[1], 2, 1)), last_timestamp);
   EXPECT_EQ(count_rows(tables[0]), 3);
+}
+
+TEST_F(TimestampTabletTest, one_of_two_lastingly_slow_voters_is_replaced) {
+  start_cluster(1, 9);
+  table_ = create_table("events", 27);
+  const std::vector<SimulatedNode*> voters = list_timestamp_voters();
+  for (const size_t index : {0, 1}) voters[index]->get_machine().set_disk_delay(30ms);
+  for (int count = 0; count < 120; ++count, run_for(250ms)) add_rows();
+  const std::vector<SimulatedNode*> new_voters = list_timestamp_voters();
+  EXPECT_EQ(new_voters.size(), 5);
+  EXPECT_EQ(std::ranges::count(new_voters, voters[0]) + std::ranges::count(new_voters, voters[1]), 1);
+}
+
+TEST_F(TimestampTabletTest, voters_are_replaced_within_the_grace_period_and_may_return) {
+  const std::array<TableHandle, 2> tables = start_with_separate_voters();
+  const uint64_t old_id = get_tablet_id();
+  EXPECT_FALSE(check_ok(replace_voters()).has_timestamp_tablet());
+  const Timestamp timestamp = check_ok(insert_rows(tables[0], 1, 1));
+  for (const size_t index : {0, 1, 2}) get_tserver(index).get_machine().cut_power();
+  run_for(5s);
+  EXPECT_TRUE(run_tablet_recovery(false).is_timestamp_tablet_unavailable());
+  EXPECT_EQ(get_tablet_id(), old_id);
+  EXPECT_TRUE(check_ok(replace_voters()).has_timestamp_tablet());
+  EXPECT_GT(check_ok(insert_rows(tables[1], 1, 1)), timestamp);
+  for (const size_t index : {0, 1, 2}) check_ok(get_tserver(index).start_server());
+  ASSERT_TRUE(wait_until_healthy());
+  for (const TableHandle& table : tables) EXPECT_EQ(count_rows(table), 2);
+}
+
+TEST_F(TimestampTabletTest, voters_are_not_replaced_while_another_tablet_has_no_majority) {
+  start_with_separate_voters();
+  const uint64_t old_id = get_tablet_id();
+  for (const size_t index : {0, 1, 2, 5}) get_tserver(index).get_machine().cut_power();
+  run_for(5s);
+  EXPECT_EQ(run_tablet_recovery(false).unavailable_tablet_count(), 1);
+  const auto response = replace_voters();
+  ASSERT_FALSE(response);
+  EXPECT_EQ(response.error().code, ErrorCode::kConflict);
+  EXPECT_EQ(get_tablet_id(), old_id);
+}
+
+// Voter 0 leads a tablet, and it and a client reach only the former majority.
+TEST_F(TimestampTabletTest, replaced_voters_that_still_run_lose_no_write) {
+  options_.master.balance_delay = 1h;
+  start_cluster(1, 5);
+  for (size_t index = 1; index < 5; ++index)
+    set_server_mode(get_tserver(index), pb::SERVER_MODE_MAINTENANCE);
+  add_tservers(2);
+  table_ = create_table("events", 6);
+  add_rows();
+  Client isolated_client(
+      cluster_->create_client_environment("isolated"),
+      {.master_addresses = cluster_->get_master_addresses(), .default_timeout = 20s});
+  const auto session = isolated_client.create_session();
+  std::vector<int64_t> acknowledged_keys;
+  const auto write_key = [&](int64_t key) {
+    WriteBatch batch{.rows = {.row_count = 1, .columns = {Column({})}}};
+    batch.rows.columns[0].append_int64(key);
+    check_ok(session->submit_write(table_, {&batch, 1}, {}, [&, key](const WriteResult& result) {
+      if (!result.error) acknowledged_keys.push_back(key);
+    }));
+    run_for(100ms);
+  };
+  for (int64_t key = 1000; key < 1020; ++key) write_key(key);
+  ASSERT_EQ(acknowledged_keys.size(), 20);
+  const std::set<std::string> isolated_hosts{"isolated", "tserver0", "tserver1", "tserver2"};
+  for (const std::string& inner : isolated_hosts) {
+    for (const char* outer :
+         {"client", "master0", "tserver3", "tserver4", "tserver5", "tserver6"}) {
+      cluster_->get_simulation().set_link_blocked(inner, outer, true);
+      cluster_->get_simulation().set_link_blocked(outer, inner, true);
+    }
+  }
+  run_for(5s);
+  ASSERT_TRUE(check_ok(replace_voters()).has_timestamp_tablet());
+  add_rows();
+  for (int64_t key = 2000; key < 2020; ++key) write_key(key);
+  run_for(30s);
+  EXPECT_EQ(acknowledged_keys.size(), 20);
+  cluster_->get_simulation().unblock_links();
+  run_for(10s);
+  EXPECT_GE(check_ok(count_rows(table_)), row_count_ + 20);
+}
+
+TEST_F(TimestampTabletTest, trusted_disks_resume_after_a_power_loss_without_a_voter_and_a_master) {
+  options_.trusts_disk_after_reboot = true;
+  start_with_rows(3);
+  for (auto* nodes : {&cluster_->get_masters(), &cluster_->get_tservers()}) {
+    for (SimulatedNode& node : *nodes) node.get_machine().cut_power();
+  }
+  for (const size_t index : {1, 2}) {
+    check_ok(get_master(index).start_server());
+    check_ok(get_tserver(index).start_server());
+  }
+  add_rows();
+  EXPECT_EQ(count_rows(table_), row_count_);
+  EXPECT_EQ(get_status().waiting_replicas_size(), 0);
+}
+
+TEST_F(TimestampTabletTest, a_trusted_disk_still_waits_if_the_boot_record_contradicts_it) {
+  options_.trusts_disk_after_reboot = true;
+  start_with_rows(1);
+  restore_recent_image(/*reboots=*/false);
+  run_for(10s);
+  EXPECT_FALSE(count_rows(table_, {.timeout = 5s}));
+  check_ok(get_tserver(0).start_server());
+  EXPECT_EQ(count_rows(table_), row_count_);
 }
 
 TEST_F(TimestampTabletTest, lost_voters_return_with_the_only_replicas_of_other_tablets) {

@@ -71,6 +71,7 @@ ServerOptions SimulatedCluster::make_server_options(const std::string& host_name
   return {.data_directory = "/data",
           .listen_address = make_address(host_name),
           .master_addresses = master_addresses_,
+          .trusts_disk_after_reboot = options_.trusts_disk_after_reboot,
           .replication = options_.replication,
           .open_boot_record = open_boot_record};
 }

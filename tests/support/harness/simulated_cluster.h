@@ -25,6 +25,8 @@ struct SimulatedClusterOptions {
   TabletServerOptions tserver;
   /// See ServerOptions. The data directory is "/data".
   std::vector<std::string> replica_directories;
+  /// See ServerOptions.
+  bool trusts_disk_after_reboot = false;
   /// The masters' programs support no later one.
   ClusterVersion cluster_version = kSupportedVersions.newest;
 };
