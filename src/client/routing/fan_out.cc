@@ -313,22 +313,28 @@ Result<void> FanOut::check_call(uint32_t call_id, const Call& call, MonotonicTim
                         "tablet {} is unavailable: server {} does not respond", tablet.id,
                         server.address);
     }
-    if (!leaves_server) continue;
-    // The next attempt starts at a new leader.
-    const uint32_t attempt_count = progress.attempt_count;
-    if (tablet.leader != &server) progress.attempt_count = 0;
+    if (leaves_server && prepare_reissue(position, server)) reissued_positions.push_back(position);
+  }
+  return {};
+}
+
+bool FanOut::prepare_reissue(uint32_t position, const RemoteServer& server) {
+  TabletProgress& progress = progress_[position];
+  const uint32_t attempt_count = progress.attempt_count;
+  const bool has_other_leader = tablets_.tablets[position]->leader != &server;
+  // The next attempt starts at a new leader, or else continues the rotation.
+  for (const uint32_t next_count : {has_other_leader ? 0 : attempt_count, attempt_count}) {
+    progress.attempt_count = next_count;
     const RemoteServer& alternative = choose_server(position);
     // Overloaded servers are unresponsive in turns, and would otherwise get the same tablet many
     // times.
-    if (&alternative == &server || context_.servers.is_unresponsive(alternative) ||
-        (progress.is_reissued && has_pending_call(alternative, position))) {
-      progress.attempt_count = attempt_count;
-      continue;
+    if (&alternative != &server && !context_.servers.is_unresponsive(alternative) &&
+        !(progress.is_reissued && has_pending_call(alternative, position))) {
+      progress.is_reissued = true;
+      return true;
     }
-    progress.is_reissued = true;
-    reissued_positions.push_back(position);
   }
-  return {};
+  return false;
 }
 
 bool FanOut::should_leave_server(const RemoteTablet& tablet, const Call& call,

@@ -143,6 +143,8 @@ class FanOut {
                           std::vector<uint32_t>& reissued_positions);
   /// True if the tablet should not wait for `call`, whose server is silent or unresponsive.
   bool should_leave_server(const RemoteTablet& tablet, const Call& call, MonotonicTime now) const;
+  /// Returns false unless choose_server now returns a replica that can replace `server`.
+  bool prepare_reissue(uint32_t position, const RemoteServer& server);
   bool has_timed_out(uint32_t position, const Call& call, MonotonicTime now) const;
   bool has_pending_call(const RemoteServer& server, uint32_t position) const;
   void cancel_calls();

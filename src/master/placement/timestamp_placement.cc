@@ -150,7 +150,8 @@ ServerList select_voters(ClusterLoad& load, const pb::Membership& membership,
     selected.push_back(std::ranges::min(candidates, {}, [&](const ServerLoad* server) {
       return std::tuple(
           get_suitability(server), count_domain_conflicts(*server, selected, voter_count),
-          separates_voters && shares_tablet(*server, selected), server->is_slow && (replaces_slow_voters || !std::ranges::contains(voters, server)),
+          separates_voters && shares_tablet(*server, selected),
+          server->is_slow && (replaces_slow_voters || !std::ranges::contains(voters, server)),
           !std::ranges::contains(voters, server), !find_member(membership, server->server_id),
           count_broken_links(*server, selected), count_new_peers(*server, selected));
     }));

@@ -222,7 +222,8 @@ TEST_F(TimestampTabletTest, one_of_two_lastingly_slow_voters_is_replaced) {
   for (int count = 0; count < 120; ++count, run_for(250ms)) add_rows();
   const std::vector<SimulatedNode*> new_voters = list_timestamp_voters();
   EXPECT_EQ(new_voters.size(), 5);
-  EXPECT_EQ(std::ranges::count(new_voters, voters[0]) + std::ranges::count(new_voters, voters[1]), 1);
+  EXPECT_EQ(std::ranges::count(new_voters, voters[0]) + std::ranges::count(new_voters, voters[1]),
+            1);
 }
 
 TEST_F(TimestampTabletTest, voters_are_replaced_within_the_grace_period_and_may_return) {
