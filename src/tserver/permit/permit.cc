@@ -46,9 +46,8 @@ Result<void> Permit::check_deadline() const {
 
 void Permit::submit_step(Task step) {
   const WorkClass work_class = get_class();
-  const WorkGroup group{
-      work_class == WorkClass::kHeavy ? WorkKind::kHeavyRead : WorkKind::kShortRead,
-      options_.resource_group};
+  const WorkGroup group{work_class == WorkClass::kHeavy ? WorkKind::kHeavyRead : short_kind_,
+                        options_.resource_group};
   if (work_class == WorkClass::kLight) {
     return scheduler_.get_light_queue().submit_step(group, get_due_time(), std::move(step));
   }

@@ -60,6 +60,8 @@ class Permit {
   /// Errors: kCancelled and kTimedOut.
   Result<void> check_deadline() const;
 
+  /// Sets the kind of its steps unless it is heavy. Call it before the first.
+  void set_short_kind(WorkKind kind) { short_kind_ = kind; }
   /// `step` should take about a millisecond.
   void submit_step(Task step);
   /// The same, and adds the CPU time of `step` to the permit.
@@ -104,6 +106,7 @@ class Permit {
   WorkScheduler& scheduler_;
   const std::shared_ptr<MemoryPool> memory_;
   const PermitOptions options_;
+  WorkKind short_kind_ = WorkKind::kShortRead;
   std::atomic<MonotonicTime> start_time_;
   std::atomic<Duration::rep> cpu_nanoseconds_ = 0;
   std::atomic<Duration::rep> remaining_nanoseconds_ = 0;

@@ -45,14 +45,14 @@ size_t StepQueue::count_available_threads(MonotonicTime due_time) {
 void StepQueue::submit_step(WorkGroup work_group, MonotonicTime due_time, Task step) {
   std::unique_lock lock(mutex_);
   Group& group = groups_[{work_group.kind, work_group.resource_group.id}];
+  group.is_governed = work_group.kind >= WorkKind::kHeavyRead;
   group.weight = static_cast<double>(work_group.resource_group.cpu_weight) *
-                 (work_group.kind == WorkKind::kShortRead ? WorkGroup::kShortReadWeight : 1);
+                 (group.is_governed ? 1 : WorkGroup::kShortReadWeight);
   if (group.steps.empty()) group.virtual_time = std::max(group.virtual_time, virtual_time_);
   group.steps.emplace_back(due_time, ++last_sequence_, std::move(step));
   std::ranges::push_heap(group.steps, is_later);
   ++waiting_count_;
   ++step_count_;
-  group.is_governed = work_group.kind != WorkKind::kShortRead;
   governed_count_ += group.is_governed;
   dispatch_steps(std::move(lock));
 }

@@ -17,8 +17,10 @@ struct ResourceGroup {
 };
 
 enum class WorkKind : uint8_t {
-  /// Light and medium reads. They have kShortReadWeight times the weight of each other kind.
+  /// Light and medium reads. They have kShortReadWeight times the weight of each later kind.
   kShortRead,
+  /// The same for the rounds of views, which many queries share, and no backlog of reads may delay.
+  kChanges,
   kHeavyRead,
   kBulkWrite,
 };
@@ -43,7 +45,7 @@ class StepQueue {
   void drop_steps() { groups_.clear(); }
   /// Sets how many steps may run at a time. While that is 0, none starts.
   void set_thread_limit(size_t thread_limit);
-  /// The same for the *governed* steps among them, which are all but those of kShortRead.
+  /// The same for the *governed* steps among them, which are those of kHeavyRead and kBulkWrite.
   void set_governed_limit(size_t governed_limit);
   /// Returns the time for which the governed steps that have ended since the previous call have
   /// occupied their threads.

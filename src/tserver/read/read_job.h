@@ -185,6 +185,8 @@ class ReadJob : public std::enable_shared_from_this<ReadJob> {
   void prefetch_metadata(size_t depth, std::span<const ColumnId> columns) const;
   /// Sets the estimate of the CPU time that is yet to come.
   void set_remaining_time(Duration time) { permit_->set_remaining_time(time); }
+  /// See Permit.
+  void set_short_kind(WorkKind kind) { permit_->set_short_kind(kind); }
   /// True if so many tasks wait for a thread that a further worker would only add a merge.
   bool is_executor_saturated() const;
   /// The threads of the job's pool for which there is no task.

@@ -23,7 +23,9 @@ class ChangeJob final : public ReadJob {
       // Many light queries wait for a round, and a delayed one has more changes.
       : ReadJob(resources, std::move(input), priority, Permit::kMaxMediumCpuTime),
         request_(std::move(request)),
-        recovery_epochs_(std::move(recovery_epochs)) {}
+        recovery_epochs_(std::move(recovery_epochs)) {
+    set_short_kind(WorkKind::kChanges);
+  }
 
  private:
   class Worker;

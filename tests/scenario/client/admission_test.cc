@@ -221,6 +221,27 @@ TEST_F(AdmissionTest, rejects_lookups_that_wait_for_the_disk_and_not_the_reads_b
   EXPECT_LT(point_reads.max_latency, 500ms);
 }
 
+TEST_F(AdmissionTest, the_rounds_of_a_view_pass_a_backlog_of_other_scans) {
+  Load& dashboards = add_scans(20, make_aggregation(/*allows_cache=*/true), 2);
+  run_loads(1s);
+  set_task_times(2ms);
+  Load& scans = add_scans(0, make_aggregation(/*allows_cache=*/false), 2);
+  std::list<Client> clients;
+  for (size_t count = 0; count < 16; ++count) {
+    Client& client = clients.emplace_back(*environment_, client_options_);
+    for (size_t index = 0; index < 32; ++index)
+      client.collect_rows(table_, make_aggregation(/*allows_cache=*/false), {}, [](const auto&) {});
+  }
+  run_loads(10ms);
+  start_read(scans);
+  reset_outcomes(dashboards);
+  run_loads(200ms);
+  finish_loads();
+  EXPECT_GT(scans.max_latency, 200ms);
+  EXPECT_GT(dashboards.completed_count, 0);
+  EXPECT_LT(dashboards.max_latency, 50ms);
+}
+
 TEST_F(AdmissionTest, rejects_the_scans_whose_responses_the_client_cannot_receive) {
   get_simulation().set_bandwidth("client", 2e6);
   ScanPlan plan = make_plan();
