@@ -216,7 +216,8 @@ std::unique_ptr<ReadPermit> ReadAdmission::request_permit(const ReadKind& kind, 
     permit->start_read(now);
     return permit;
   }
-  const bool rejects_excess = is_overloaded(read_class, now);
+  const bool rejects_excess =
+      is_overloaded(read_class, now) && (!kind.has_waited || now < read_class.overload_end_time);
   if (read_class.limit.is_congested()) limiting_end_time_ = now + kOverloadDuration;
   permit->may_reject = may_reject;
   permit->start_time = now;

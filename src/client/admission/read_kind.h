@@ -22,6 +22,8 @@ struct ReadKind {
   uint64_t source_hash = 0;
   /// Of the plan without its constants. Reads with equal values are expected to cost the same.
   uint64_t shape_hash = 0;
+  /// It has waited in another class, so it is no sign that the client's backlog grows.
+  bool has_waited = false;
 };
 
 /// `tablets` is not empty.

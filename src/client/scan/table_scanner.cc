@@ -270,7 +270,8 @@ bool TableScanner::may_read_view() const {
 
 bool TableScanner::acquire_permit(bool is_for_view) {
   if (permit_) return true;
-  const ReadKind kind = classify_scan(*table_, tablets_, plan_, bound_plan_->uses_index());
+  ReadKind kind = classify_scan(*table_, tablets_, plan_, bound_plan_->uses_index());
+  kind.has_waited = initial_wait_ != Duration();
   permit_ = request_permit(
       context_, is_for_view ? classify_view_read(kind) : kind, may_reject_scan(context_, options_),
       [this, start_time = context_.scheduler.get_time()](const Result<void>& granted) {
