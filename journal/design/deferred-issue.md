@@ -38,6 +38,10 @@ Each request involves every server, and round trips take 3 ms. Latencies are p50
 | 30 servers, 4 ms more for three in ten packets, syncs of 2 to 4 ms | 16/20/24 | 10/14/19 | 20/24/25 | 25/29/35 |
 | The same, with about four brownouts at any time | 25/39/61 | 12/20/37 | 30/43/119 | 31/43/80 |
 
+## On 60 machines
+
+[There](../results/full-size-with-deferred-issue.md), the last server's wait for writes fell to 0.5 ms, but a short alternating run showed no faster queries, and slower writes.
+
 ## What remains
 
 - SQL statements, blocking clients and single rows do not defer. While they write to the same tablets, queries wait as before, and their leaders need a fetch beside each replication.
