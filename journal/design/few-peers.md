@@ -86,3 +86,5 @@ Each rule for a slow server was switched off alone, in the impairment, takeover 
 | Recurring peaks of the WAL | None | Kept: one loop covers all three resources, so omitting it would add a case |
 
 **Wrong guess.** That the short window of the round trips had replaced the tables. It sees only delays that most frames have.
+
+The simulator then found the opposite fault: on three idle servers with delays of 2 to 20 ms, five samples made the reference low by chance, and 530 leaderships moved in 30 minutes. With its mean of 5 s as a floor, none does.

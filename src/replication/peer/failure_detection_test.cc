@@ -221,6 +221,14 @@ TEST(FailureDetection, slow_disks_cause_no_election) {
   EXPECT_LE(cluster.get_host(1).find_replica(kFirstTabletId)->get_term(), term + 2);
 }
 
+TEST(FailureDetection, the_jitter_of_idle_links_causes_no_election) {
+  BalancedHosts cluster({.max_network_delay = 20ms});
+  cluster.get_simulation().run_for(10s);
+  const double election_count = cluster.sum_counter("nyala_raft_elections_won_total");
+  cluster.get_simulation().run_for(30min);
+  EXPECT_EQ(cluster.sum_counter("nyala_raft_elections_won_total"), election_count);
+}
+
 TEST(FailureDetection, a_stall_of_every_host_causes_no_election) {
   BalancedHosts cluster;
   const double election_count = cluster.sum_counter("nyala_raft_elections_won_total");

@@ -47,6 +47,8 @@ constexpr int kPauseDivisor = 100;
 /// differs. It is an outlier from this multiple of the median, plus the margin.
 constexpr int kPausePercentFactor = 2;
 constexpr int kPausePercentMargin = 5;
+/// The reference's typical round trip is within this factor of its mean.
+constexpr int kMaxChanceFactor = 3;
 /// With fewer servers, it is unknown which end of a link is slow.
 constexpr size_t kMinComparedCount = 3;
 
@@ -208,10 +210,10 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
   };
   for (const ServerResource resource : {kNetworkResource, kWalResource, kWorkerResource}) {
     const DelaySummary& own = summaries_[resource];
-    const ReferenceDelays reference{
+    ReferenceDelays reference{
         compute_reference(own.reference, peers, resource, &ReferenceDelays::typical),
         compute_reference(own.reference, peers, resource, &ReferenceDelays::peak)};
-    if (resource == kNetworkResource) reference_round_trips_ = reference;
+    if (resource == kNetworkResource) reference = update_reference_round_trips(reference);
     has_outlier |= is_outlier(own.recurring, reference.peak, kRecurringLimit) ||
                    is_outlier(own.typical, reference.typical, kTypicalLimits[resource], tolerance);
     has_stall |= is_outlier(own.current, reference.peak, kStallPeakLimit, tolerance) &&
@@ -220,6 +222,19 @@ void SlowServerDetector::handle_tick(std::span<const PeerTiming> peers,
   is_stalled_ = has_stall && count_preceding_peers(peers, ServerCondition::kStalled, is_stalled_) <
                                  get_max_outlier_count(peers.size() + 1);
   update_slowness(peers, has_outlier);
+}
+
+// The few samples of idle links make their typical round trip low by chance at times.
+ReferenceDelays SlowServerDetector::update_reference_round_trips(ReferenceDelays reference) {
+  if (reference.typical != Duration()) {
+    Duration& mean = mean_reference_round_trip_;
+    mean += (reference.typical - mean) / static_cast<int64_t>(DelayHistory::kTickCount);
+    // A general delay that has ended must not hide a brownout.
+    mean = std::clamp(mean, reference.typical / kMaxChanceFactor,
+                      reference.typical * kMaxChanceFactor);
+    reference.typical = std::max(reference.typical, mean);
+  }
+  return reference_round_trips_ = reference;
 }
 
 uint8_t SlowServerDetector::get_pause_percent() const {

@@ -164,6 +164,8 @@ class SlowServerDetector {
                                bool has_condition) const;
   /// True if this server is paused far more often than the median of itself and `peers`.
   bool has_frequent_pauses(std::span<const PeerTiming> peers, double tolerance) const;
+  /// Returns `reference`, with a typical round trip of at least its recent mean.
+  ReferenceDelays update_reference_round_trips(ReferenceDelays reference);
   void update_slowness(std::span<const PeerTiming> peers, bool has_outlier);
 
   const ServerId server_id_;
@@ -174,6 +176,7 @@ class SlowServerDetector {
   std::array<DelaySummary, kResourceCount> summaries_;
   /// What this server's round trips are compared with.
   ReferenceDelays reference_round_trips_;
+  Duration mean_reference_round_trip_{};
   /// The latest is first.
   std::bitset<128> paused_ticks_;
   bool is_stalled_ = false;
