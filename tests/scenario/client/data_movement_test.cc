@@ -88,6 +88,8 @@ class DataMovementTest : public TrafficTest {
 };
 
 TEST_F(DataMovementTest, repair_uses_most_spare_bandwidth_and_at_most_doubles_p99) {
+  // Every other server is then a source.
+  cluster_options_.master.copyset_width = 10;
   start_with_data(6, 100 << 20);
   take_send_rate();
   const Latencies normal = run_traffic(5s);
