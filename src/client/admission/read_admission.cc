@@ -4,6 +4,7 @@
 #include <array>
 
 #include "client/admission/concurrency_limit.h"
+#include "client/scan/combined_lookup.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -22,6 +23,7 @@ constexpr std::array kCostLevels = {CostLevel{0s, 100ms, 32}, CostLevel{4ms, 150
                                     CostLevel{32ms, 100ms, 64}, CostLevel{256ms, 60ms, 32},
                                     CostLevel{Duration::max(), 60ms, 16}};
 constexpr size_t kInitialIndexLimit = 128;
+constexpr size_t kInitialLookupLimit = 8;
 /// The delay of a view's reads does not include that of the servers.
 constexpr Duration kViewTargetDelay = 100ms;
 /// The limit of a class while its reads wait for other work, such as the build of their view.
@@ -46,6 +48,7 @@ size_t get_initial_limit(AccessPath path, uint8_t cost_level) {
   // The reads of one such class need different tablets, so those that wait for an unavailable one
   // must not fill it.
   if (path == kKeys || path == kOneTablet || path == kView) return ConcurrencyLimit::kMaxLimit;
+  if (path == kLookup) return kInitialLookupLimit;
   return path == kIndex && cost_level == 0 ? kInitialIndexLimit
                                            : kCostLevels[cost_level].initial_limit;
 }
@@ -73,10 +76,18 @@ struct ReadAdmission::ReadClass {
 
   size_t count_reads() const { return running_count + queue.size(); }
   /// Under overload, a read waits for about half of the latency of a running one.
-  size_t get_max_queue_length() const { return limit.get_limit() / 2 + 1; }
+  size_t get_max_queue_length() const { return get_max_running_count() / 2 + 1; }
+  /// The limit counts plans, and a plan of lookups has many at almost the cost of one.
+  size_t get_reads_per_plan() const {
+    return path == AccessPath::kLookup ? CombinedLookup::kMaxMemberCount : 1;
+  }
+  size_t get_max_running_count() const { return limit.get_limit() * get_reads_per_plan(); }
+  size_t count_plans(size_t read_count) const {
+    return (read_count + get_reads_per_plan() - 1) / get_reads_per_plan();
+  }
 
   bool has_capacity(MonotonicTime now) const {
-    return running_count < limit.get_limit() && !is_paused(now);
+    return running_count < get_max_running_count() && !is_paused(now);
   }
   /// A second read shows that the client is not sequential.
   bool is_paused(MonotonicTime now) const { return now < pause_end_time && count_reads() <= 1; }
@@ -140,15 +151,15 @@ class ReadAdmission::Permit final : public ReadPermit {
     const Duration cost = shape.cost;
     const Duration target_delay =
         shape.scale_delay(read_class->target_delay, read_class->path) + cost / 4;
-    const bool is_sequential = running_count == 1 && read_class->count_reads() == 1;
+    const bool is_sequential = cpu_time_ && running_count == 1 && read_class->count_reads() == 1;
     if (read_class->path == AccessPath::kTablets)
       read_class->record_queue_wait(
-          is_sequential ? queue_wait - cpu_time_ - target_delay : Duration(), now);
-    read_class->limit.add_sample({.running_count = running_count,
+          is_sequential ? queue_wait - *cpu_time_ - target_delay : Duration(), now);
+    read_class->limit.add_sample({.running_count = read_class->count_plans(running_count),
                                   .latency = now - start_time,
                                   .delay = queue_wait + std::max(run_time - cost, Duration()),
                                   .target_delay = target_delay},
-                                 read_class->running_count, now);
+                                 read_class->count_plans(read_class->running_count), now);
   }
   void record_cpu_time(Duration cpu_time) override { cpu_time_ = cpu_time; }
   void record_backlog() override {
@@ -174,8 +185,8 @@ class ReadAdmission::Permit final : public ReadPermit {
  private:
   ReadAdmission& admission_;
   bool has_backlog_ = false;
-  /// The read's own work may explain this much of its wait.
-  Duration cpu_time_{};
+  /// The read's own work may explain this much of its wait. Without it, no pause follows.
+  std::optional<Duration> cpu_time_;
 };
 
 ReadAdmission::ReadAdmission(Scheduler& scheduler) : scheduler_(scheduler) {}

@@ -1,6 +1,7 @@
 #include "client/admission/read_kind.h"
 
 #include "client/admission/plan_shape.h"
+#include "client/scan/combined_lookup.h"
 #include "exec/query/query_plan.h"
 
 namespace nyala::client_internal {
@@ -8,12 +9,13 @@ namespace nyala::client_internal {
 ReadKind classify_scan(const Table& table, std::span<RemoteTablet* const> tablets,
                        const ScanPlan& plan, bool uses_index) {
   using enum AccessPath;
-  const AccessPath path = plan.keys             ? kKeys
-                          : tablets.size() == 1 ? kOneTablet
-                          : uses_index          ? kIndex
-                                                : kTablets;
+  const AccessPath path = plan.keys                                         ? kKeys
+                          : tablets.size() == 1                             ? kOneTablet
+                          : !uses_index                                     ? kTablets
+                          : CombinedLookup::can_combine(plan, table.schema) ? kLookup
+                                                                            : kIndex;
   uint64_t source_hash = combine_hash(std::to_underlying(path), table.id.value);
-  if (path == kIndex || path == kTablets) {
+  if (path != kKeys && path != kOneTablet) {
     source_hash =
         combine_hash(combine_hash(source_hash, tablets.front()->id.value), tablets.size());
   }

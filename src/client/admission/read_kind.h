@@ -13,7 +13,8 @@ struct QueryPlan;
 
 namespace nyala::client_internal {
 
-enum class AccessPath : uint8_t { kView = 1, kKeys, kOneTablet, kIndex, kTablets, kQuery };
+/// kLookup is for the reads by an index that a CombinedLookup can stand for.
+enum class AccessPath : uint8_t { kView = 1, kKeys, kOneTablet, kLookup, kIndex, kTablets, kQuery };
 
 struct ReadKind {
   AccessPath path = AccessPath::kTablets;

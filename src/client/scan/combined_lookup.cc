@@ -72,11 +72,13 @@ ColumnBatch select_member_rows(const ColumnBatch& rows, const Value& value, cons
 
 }  // namespace
 
+bool CombinedLookup::can_combine(const ScanPlan& plan, const Schema& schema) {
+  return is_streaming_plan(plan) && plan.limit && *plan.limit <= kMaxMemberLimit && plan.filter &&
+         find_equality(*plan.filter, schema) != nullptr;
+}
+
 std::optional<std::string> CombinedLookup::make_key(const ScanPlan& plan, const Schema& schema) {
-  if (!is_streaming_plan(plan) || !plan.limit || *plan.limit > kMaxMemberLimit || !plan.filter ||
-      find_equality(*plan.filter, schema) == nullptr) {
-    return std::nullopt;
-  }
+  if (!can_combine(plan, schema)) return std::nullopt;
   return encode_scan_plan(combine_plans(plan, {Value()}, schema));
 }
 

@@ -16,8 +16,10 @@ class CombinedLookup final : public BatchMember,
  public:
   static constexpr size_t kMaxMemberCount = 32;
 
-  /// Returns nothing unless the valid `plan` returns unsorted rows up to a limit, and requires that
-  /// an indexed column equals a constant. Plans that differ only in that have equal keys.
+  /// True if the valid `plan` returns unsorted rows up to a limit, and requires that an indexed
+  /// column equals a constant.
+  static bool can_combine(const ScanPlan& plan, const Schema& schema);
+  /// Returns nothing for any other plan. Plans that differ only in that constant have equal keys.
   static std::optional<std::string> make_key(const ScanPlan& plan, const Schema& schema);
 
   /// `members` have equal keys, and read `tablets`, which must outlive the object, with `settings`

@@ -419,7 +419,8 @@ void TableScanner::handle_merged_read(const Result<void>& result) {
   timestamp_ = merged_read_->get_timestamp();
   timing_.snapshot_choice = std::exchange(timing_, merged_read_->get_timing()).snapshot_choice;
   if (permit_) {
-    permit_->record_cpu_time(metadata_.cpu_time);
+    // The scans of a shared loop are not sequential, even if they are rare.
+    if (!context_.offloads_large_results) permit_->record_cpu_time(metadata_.cpu_time);
     permit_->record_success(timing_.queue_wait + round_wait_,
                             timing_.snapshot_wait + timing_.retry_delay);
   }

@@ -242,6 +242,30 @@ TEST_F(AdmissionTest, the_rounds_of_a_view_pass_a_backlog_of_other_scans) {
   EXPECT_LT(dashboards.max_latency, 50ms);
 }
 
+TEST_F(AdmissionTest, rejects_no_combined_lookups_for_a_delay_that_they_do_not_cause) {
+  Load& lookups = add_scans(400, make_lookup(1, 2), 1);
+  run_loads(1s);
+  find_leader(0).get_machine().set_executor_delay(200ms);
+  run_loads(2 * kSettlingTime);
+  finish_loads();
+  EXPECT_GT(lookups.max_latency, 200ms);
+  EXPECT_EQ(lookups.rejected_count, 0);
+}
+
+TEST_F(AdmissionTest, rejects_the_combined_lookups_past_the_capacity) {
+  get_simulation().set_bandwidth("client", 2e5);
+  ScanPlan plan = make_lookup(1, 1);
+  plan.limit = 10;
+  Load& lookups = add_scans(3000, plan, 10);
+  run_loads(kSettlingTime);
+  reset_outcomes(lookups);
+  run_loads(kSettlingTime);
+  finish_loads();
+  EXPECT_GT(lookups.rejected_count, lookups.completed_count);
+  EXPECT_LE(lookups.max_rejection_time, kMaxRejectionTime);
+  EXPECT_LT(lookups.max_latency, 1s);
+}
+
 TEST_F(AdmissionTest, rejects_the_scans_whose_responses_the_client_cannot_receive) {
   get_simulation().set_bandwidth("client", 2e6);
   ScanPlan plan = make_plan();
