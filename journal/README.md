@@ -215,7 +215,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [A dump can have a range without its partition (open)](bugs/open/dump-has-later-range.md)
-- [A commit with a timeout of 2 s fails after repeated early recoveries](bugs/open/early-recoveries-exhaust-short-timeout.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)

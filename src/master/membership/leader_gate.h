@@ -66,6 +66,7 @@ class LeaderGate {
   /// While set, requests above kUnverified are rejected. So are those at kBootstrapping, because a
   /// master that has joined could lead without recording the recovery.
   void set_recovery_pending(bool is_pending) { is_recovery_pending_ = is_pending; }
+  bool is_recovery_pending() const { return is_recovery_pending_; }
 
  private:
   /// Runs `on_done`, possibly inside this call. Errors: kNotLeader, kUnavailable.

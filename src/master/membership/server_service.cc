@@ -168,6 +168,9 @@ void ServerService::handle_later_catalog_version(uint64_t catalog_version,
   // A deposed leader is behind too, but cannot confirm its leadership.
   gate_.confirm_leadership([=, this](const Result<void>& confirmed) {
     if (!confirmed || catalog_version <= replica_.get_catalog().get_version()) return;
+    // The record of the recovery marks the tables that the entry below applies to, and so must
+    // precede it. The server repeats its request.
+    if (gate_.is_recovery_pending()) return;
     if (coordinator_.get_options().recovery_incarnation ||
         recovery_count < replica_.get_catalog().get_recovery_count()) {
       spdlog::error("giving up the lost catalog changes through version {}", catalog_version);

@@ -114,14 +114,21 @@ TEST_F(ReroutingTest, contended_commits_wait_for_at_most_one_rerouting_per_clien
 // journal/bugs/open/write-times-out-across-broken-link-and-truncate.md
 TEST_F(ReroutingTest, known_bug_a_write_times_out_if_a_truncation_follows_its_rerouting) {
   cluster_options_.simulation.max_disk_delay = 20ms;
-  start_cluster();
-  session_ = client_->create_session({42});
-  ASSERT_FALSE(write_batches({make_increments(0, kKeyCount)}).error);
-  break_link("client", "tserver0");
-  get_simulation().schedule_task(900ms, [this] { start_table_change(make_truncation()); });
-  const WriteResult result = write_batches({make_increments(0, kKeyCount)}, {.timeout = kTimeout});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.error.value_or(Error{}).message, ""),
-                          "the write timed out");
+  std::string message;
+  // The two delays add up only if the truncation begins just before the route changes.
+  for (Duration delay = 700ms; delay <= 1200ms && message.empty(); delay += 20ms) {
+    session_.reset();
+    client_.reset();
+    start_cluster();
+    session_ = client_->create_session({42});
+    ASSERT_FALSE(write_batches({make_increments(0, kKeyCount)}).error);
+    break_link("client", "tserver0");
+    get_simulation().schedule_task(delay, [this] { start_table_change(make_truncation()); });
+    const WriteResult result =
+        write_batches({make_increments(0, kKeyCount)}, {.timeout = kTimeout});
+    message = result.error.value_or(Error{}).message;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(message, ""), "the write timed out");
 }
 
 }  // namespace

@@ -107,6 +107,28 @@ TEST_F(RecoveredCatalogTest, a_new_table_gets_no_id_of_a_missed_one) {
   expect_rows_after_return(create_table("events", 3));
 }
 
+// A heartbeat can arrive between the survivor's election and its record of the recovery.
+TEST_F(RecoveredCatalogTest,
+       a_missed_range_loses_its_records_whenever_the_first_heartbeat_arrives) {
+  for (options_.simulation.seed = 1; options_.simulation.seed <= 20; ++options_.simulation.seed) {
+    client_.reset();
+    start_cluster(3, 9);
+    pb::TableChange change = make_create_table("events", 1);
+    change.mutable_create_table()->mutable_partition_schema()->set_range_key_index(0);
+    *change.mutable_create_table()->add_ranges() = make_range(10, 20);
+    check_ok(change_table(change));
+    run_for(1s);
+    get_master(1).get_machine().kill_process();
+    *change.mutable_add_range() = make_range(0, 10);
+    check_ok(change_table(change));
+    run_for(1s);
+    start_recovery();
+    run_for(5s);
+    ASSERT_EQ(run_tablet_recovery(false).lost_record_tables_size(), 1)
+        << "seed=" << options_.simulation.seed;
+  }
+}
+
 TEST_F(RecoveredCatalogTest, tablets_whose_placement_was_missed_keep_their_rows) {
   start_without_second_site();
   create_table("events", 12);
