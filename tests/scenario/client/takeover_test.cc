@@ -193,6 +193,8 @@ TEST_F(TakeoverTest, the_loss_and_return_of_a_machine_delay_no_request_by_50_ms)
 }
 
 TEST_F(TakeoverTest, slow_followers_replace_a_lost_leader_before_the_failure_timeout) {
+  // Among only four peers, one slow server can be the reference of the other.
+  cluster_options_.master.copyset_width = 10;
   start_servers(12);
   SimulatedNode& leader = find_leader(0);
   const TableHandle routes = client_->get_current_routes(table_);
