@@ -74,6 +74,8 @@ SimulatedClusterOptions make_cluster_options(const Scenario& scenario) {
       scenario.tablet_server, scenario.replica_directories};
   options.simulation.injects_faults = false;  // Until the fault phase.
   options.tserver.reports_activity = true;
+  options.trusts_disk_after_reboot =
+      scenario.simulation.seed % 4 == 0 && !scenario.has_fault(FaultKind::kRestoredDisk);
   return options;
 }
 
