@@ -44,3 +44,21 @@ The three parts of the last row were not measured alone. With even round trips a
 
 **Slow followers.** A slow or saturated follower was never a candidate, so a lost leader of two such followers was replaced only after the failure timeout: 854 ms. With 17 slow servers of 60, every machine leads such a group.
 They now become candidates after 100 ms more, which gives 243 ms.
+
+## Results
+
+The simulator has 60 servers with four peers each, 3,000 tablets and [a deferred issue](deferred-issue.md). Each row is one run, in ms.
+
+| | Slowest request | p99 of the view's query afterwards | Target |
+|---|---|---|---|
+| Healthy | 45 | 45 | |
+| A lost machine | 96 | 36 | 500; twice the healthy |
+| Its return | 48 | 40 | 1.5 times |
+| A disconnected rack | 124 | 34 | 1,000; three times |
+| Its return | 55 | 42 | 1.5 times |
+| Three restarts in turn | 69 | 42 | 1.5 times |
+
+The simulator has no CPU limit and no cold cache, so these show only the protocols. A missing timestamp voter raised the median write from 32 to 39 ms, because each fetch then needs two rounds.
+
+On real processes, `nyala bench --profile smoke --fault lose --fault-scope rack` with nine servers had a slowest query of 101 ms, and all 171 checked answers were right. The machine ran other work, so that only excludes stalls of seconds.
+[On 60 machines](../results/full-size-with-deferred-issue.md), the slowest query during the loss and return of a rack took 1,078 ms, against 7.8 s before.
