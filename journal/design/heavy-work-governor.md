@@ -77,3 +77,8 @@ A load's entries are pushed, by the client and then by the leader, so the leader
 
 A spilled run is stored in extents of 8 of the 256 partitions, and a fetch returned whole extents. With 60 tasks of about 4.3 partitions, that is 2.6 times the bytes on the links and in the tasks' memory, by arithmetic.
 The sender now drops the other partitions. The 24 machines had ranges of 11 partitions or fewer, and this change came after their runs.
+
+## Slow servers in a stage
+
+Each server had a fixed list of a stage's ranges of partitions, so the one with the lowest budget set the stage's time. An idle server now takes a queued range from the longest list.
+In the simulator, with one of four servers late by 10 ms per step, a join's 20 tasks take 1.04 instead of 2.42 s. It does nothing for scans, or for a stage with one task per server.

@@ -172,9 +172,16 @@ QueryAttempt::Status QueryAttempt::handle_task_response(StageRun& run, size_t ta
   run.statistics.scanned_row_count += response->scanned_row_count;
   run.statistics.cpu_time += response->cpu_time;
   if (response->output.is_kept) retaining_servers_.insert(server_index);
-  if (std::deque<size_t>& queue = run.queued_tasks[server_index]; !queue.empty()) {
-    send_task(run, queue.front(), std::nullopt);
-    queue.pop_front();
+  std::deque<size_t>* queue = &run.queued_tasks[server_index];
+  if (queue->empty()) {
+    // Only ranges of partitions are queued, which any server can compute.
+    const auto get_size = [](const auto& entry) { return entry.second.size(); };
+    queue = &std::ranges::max_element(run.queued_tasks, {}, get_size)->second;
+  }
+  if (!queue->empty()) {
+    run.tasks[queue->front()].server = server_index;
+    send_task(run, queue->front(), std::nullopt);
+    queue->pop_front();
   }
   return add_output(run, {server_index, task_id, std::move(response->output)});
 }

@@ -88,6 +88,20 @@ class QueryTest : public ClientTest {
               1}}};
   }
 
+  /// The same with eight more columns in each input.
+  QueryPlan make_wide_join_plan() const {
+    QueryPlan plan = make_join_plan();
+    for (const NodeIndex index : {0, 1}) {
+      for (int64_t factor = 1; factor <= 8; ++factor) {
+        std::get<TableNode>(plan.nodes[index].operation)
+            .plan.projections.push_back(make_operation(
+                ExpressionKind::kMultiply, kInteger,
+                {make_input_reference(0, kInteger), make_constant(kInteger, factor << 32)}));
+      }
+    }
+    return plan;
+  }
+
   OperationId start_query(QueryPlan plan) {
     result_.reset();
     return client_->run_query({table_}, std::move(plan), options_,
@@ -297,19 +311,25 @@ TEST_F(QueryTest, spills_and_divides_what_exceeds_the_memory_limit) {
   cluster_options_.tserver.memory_limit_bytes = 32 << 20;
   load_table(100'000);
   options_.thresholds = {};
-  QueryPlan plan = make_join_plan();
-  for (const NodeIndex index : {0, 1}) {
-    for (int64_t factor = 1; factor <= 8; ++factor) {
-      std::get<TableNode>(plan.nodes[index].operation)
-          .plan.projections.push_back(make_operation(
-              ExpressionKind::kMultiply, kInteger,
-              {make_input_reference(0, kInteger), make_constant(kInteger, factor << 32)}));
-    }
-  }
+  const QueryPlan plan = make_wide_join_plan();
   const QueryResult result = check_ok(run_query(plan));
   EXPECT_EQ(get_count(result), row_count_ - 1);
   EXPECT_TRUE(std::ranges::any_of(result.stages, &StageStatistics::spilled_bytes));
   EXPECT_EQ(sum_scan_memory(), 0);
+}
+
+TEST_F(QueryTest, idle_servers_take_the_queued_tasks_of_a_busy_one) {
+  cluster_options_.tserver.memory_limit_bytes = 32 << 20;
+  load_table(100'000);
+  options_.thresholds = {};
+  const auto get_cpu_seconds = [](const SimulatedNode& node) {
+    return node.get_metric("nyala_scan_cpu_seconds_total");
+  };
+  SimulatedNode& busy_node = cluster_->get_tservers().front();
+  busy_node.get_machine().set_executor_delay(10ms);
+  const QueryResult result = check_ok(run_query(make_wide_join_plan()));
+  EXPECT_EQ(get_count(result), row_count_ - 1);
+  EXPECT_LT(get_cpu_seconds(busy_node), 0.75 * get_cpu_seconds(cluster_->get_tservers().back()));
 }
 
 TEST_F(QueryTest, concurrent_scans_wait_for_their_memory) {
