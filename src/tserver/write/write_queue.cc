@@ -10,7 +10,7 @@ namespace {
 /// A smaller write compresses poorly, and is validated in about the time of a hand-off.
 constexpr size_t kMinPreparedBytes = 8 << 10;
 constexpr Duration kElectionPollInterval = std::chrono::microseconds(500);
-/// Far below the timeout of a call, however many loaders wait.
+/// Ensures progress however many loaders wait. It does not count toward WriteRequest::timeout.
 constexpr Duration kMaxWindowWait = std::chrono::milliseconds(500);
 
 auto list_command_indexes(const ReceivedWrite& write) {
@@ -50,31 +50,17 @@ WriteQueue::WriteQueue(Environment& environment, TabletRegistry& registry,
 void WriteQueue::add_write(ReceivedWrite write) {
   queued_bytes_ += write.size_bytes;
   const bool is_bulk = is_bulk_write(write);
-  const std::deque<QueuedWrite>& normal_writes = normal_lane_.writes;
-  const uint64_t predecessor_sequence =
-      !is_bulk ? expedite_predecessors(write)
-               : (normal_writes.empty() ? 0 : normal_writes.back().sequence);
-  QueuedWrite& queued =
-      (is_bulk ? bulk_lane_ : normal_lane_)
-          .writes.emplace_back(std::move(write), ++last_sequence_, predecessor_sequence);
+  const bool follows_bulk_write = std::ranges::any_of(bulk_lane_.writes, [&](const auto& earlier) {
+    return !is_bulk && must_keep_order(earlier.write, write);
+  });
+  Lane& lane = is_bulk || follows_bulk_write ? bulk_lane_ : normal_lane_;
+  QueuedWrite& queued = lane.writes.emplace_back(std::move(write), ++last_sequence_);
   if (is_bulk && has_spare_capacity() && environment_.get_governor().is_active()) {
     wait_for_window(queued);
   } else {
     prepare_large_payloads(queued.write);
   }
   fetch_timestamp(queued.write);
-}
-
-uint64_t WriteQueue::expedite_predecessors(const ReceivedWrite& write) {
-  uint64_t predecessor_sequence = 0;
-  for (QueuedWrite& bulk : bulk_lane_.writes | std::views::reverse) {
-    if (predecessor_sequence == 0 && must_keep_order(bulk.write, write))
-      predecessor_sequence = bulk.sequence;
-    if (predecessor_sequence == 0 || !bulk.window_timer) continue;
-    bulk.write.transfer.reset();
-    end_window_wait(bulk);
-  }
-  return predecessor_sequence;
 }
 
 void WriteQueue::wait_for_window(QueuedWrite& queued) {
@@ -147,17 +133,15 @@ void WriteQueue::prepare_large_payloads(ReceivedWrite& write) {
 }
 
 void WriteQueue::release_ready_writes() {
-  while (release_first_write(normal_lane_, bulk_lane_) ||
-         release_first_write(bulk_lane_, normal_lane_)) {
+  while (release_first_write(normal_lane_) || release_first_write(bulk_lane_)) {
   }
 }
 
-bool WriteQueue::release_first_write(Lane& lane, const Lane& other_lane) {
+bool WriteQueue::release_first_write(Lane& lane) {
   if (lane.writes.empty() || lane.is_timer_running) return false;
   QueuedWrite& first = lane.writes.front();
   if (first.window_timer || first.write.pending_payload_count != 0 || !first.write.fetch_result ||
-      (!other_lane.writes.empty() &&
-       other_lane.writes.front().sequence <= first.predecessor_sequence)) {
+      (!normal_lane_.writes.empty() && normal_lane_.writes.front().sequence < first.sequence)) {
     return false;
   }
   EventLoop& loop = environment_.get_loop();

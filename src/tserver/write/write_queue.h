@@ -31,8 +31,6 @@ class WriteQueue {
   struct QueuedWrite {
     ReceivedWrite write;
     uint64_t sequence = 0;
-    /// The last write of the other lane that must leave first, or 0.
-    uint64_t predecessor_sequence = 0;
     /// Set while it waits for the window.
     TimerId window_timer;
   };
@@ -42,9 +40,6 @@ class WriteQueue {
     bool is_timer_running = false;
   };
 
-  /// Returns the sequence of the last bulk write that `write` must not pass, or 0. No bulk write up
-  /// to that waits for the window any longer.
-  uint64_t expedite_predecessors(const ReceivedWrite& write);
   void wait_for_window(QueuedWrite& queued);
   void end_window_wait(QueuedWrite& queued);
   bool has_spare_capacity() const;
@@ -54,7 +49,7 @@ class WriteQueue {
   bool has_replica(const ReceivedWrite& write, bool (Replica::*predicate)() const) const;
   void release_ready_writes();
   /// Returns false if the first write of `lane` is not ready.
-  bool release_first_write(Lane& lane, const Lane& other_lane);
+  bool release_first_write(Lane& lane);
 
   Environment& environment_;
   TabletRegistry& registry_;
@@ -62,6 +57,7 @@ class WriteQueue {
   TimestampSource& timestamps_;
   const std::function<void(ReceivedWrite)> on_ready_;
   Lane normal_lane_;
+  /// Also has the other writes that must not pass one of it.
   Lane bulk_lane_;
   uint64_t last_sequence_ = 0;
   size_t queued_bytes_ = 0;

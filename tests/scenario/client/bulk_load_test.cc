@@ -125,11 +125,12 @@ TEST_F(BulkLoadTest, loads_the_other_servers_while_one_does_not_answer) {
   start_load(make_text_table(8));
   check_ok(add_rows(make_large_rows(0, 100)));
   finish_load();
-  const std::string host_name = find_leader(0).get_host_name();
-  size_t led_count = 0;
-  for (size_t index = 0; index < 8; ++index)
-    led_count += find_leader(index).get_host_name() == host_name;
-  get_simulation().set_link_blocked("loader", host_name, true);
+  const SimulatedNode& leader = find_leader(0);
+  // A find_leader for each tablet would be enough reads to activate the governor.
+  const size_t led_count = std::ranges::count_if(
+      client_->get_current_routes(table_)->tablets,
+      [&](const TabletRoute& tablet) { return tablet.replicas[0] == leader.get_address(); });
+  get_simulation().set_link_blocked("loader", leader.get_host_name(), true);
   for (int64_t key = 100; key < 24'100; key += 100)
     check_ok(add_rows(make_large_rows(key, key + 100)));
   sender_->flush_rows();

@@ -54,8 +54,8 @@ TEST_F(BulkWriteTest, small_write_passes_a_bulk_request_unless_it_has_its_tablet
   // That delays the compression of the bulk write.
   leader.get_machine().set_executor_delay(100ms);
   std::vector<TabletWrite> writes{make_write(0, 800, /*text_bytes=*/1000, indexes[0]),
-                                  make_write(1000, 40, /*text_bytes=*/4, indexes[1]),
-                                  make_write(1000, 40, /*text_bytes=*/4, indexes[0])};
+                                  make_write(1000, 40, /*text_bytes=*/4, indexes[0]),
+                                  make_write(1000, 40, /*text_bytes=*/4, indexes[1])};
   const auto count_wal_bytes = [&] { return leader.get_metric("nyala_wal_written_bytes_total"); };
   const double initial_bytes = count_wal_bytes();
   std::map<size_t, Timestamp> timestamps;
@@ -70,7 +70,7 @@ TEST_F(BulkWriteTest, small_write_passes_a_bulk_request_unless_it_has_its_tablet
   EXPECT_LT(count_wal_bytes(), initial_bytes + 50'000);
   ASSERT_TRUE(wait_until([&] { return timestamps.size() == writes.size(); }));
   EXPECT_TRUE(timestamps[0]);
-  EXPECT_LT(timestamps[0], timestamps[2]);
+  EXPECT_LT(timestamps[0], timestamps[1]);
 }
 
 TEST_F(BulkWriteTest, read_does_not_wait_for_the_heavy_queue) {
