@@ -82,3 +82,24 @@ The sender now drops the other partitions. The 24 machines had ranges of 11 part
 
 Each server had a fixed list of a stage's ranges of partitions, so the one with the lowest budget set the stage's time. An idle server now takes a queued range from the longest list.
 In the simulator, with one of four servers late by 10 ms per step, a join's 20 tasks take 1.04 instead of 2.42 s. It does nothing for scans, or for a stage with one task per server.
+
+## On 60 machines
+
+[One run](../results/full-size-with-deferred-issue.md) had the first version with the window's floor, and none of the changes from "Loads through the log" on. Beside the four queries, the p99 of writes rose from 348 to 762 ms, and seven of the eight intervals of 5 s stayed below 410.
+That of all queries rose from 294 to 757 ms. Only the sort finished in those 40 s, in 34 s instead of 16. The other three had not finished in 25 s before the governor either.
+
+| Seconds of the heavy queries; median and greatest server | 0 to 10 | 10 to 20 | 20 to 30 | 30 to 40 |
+|---|---|---|---|---|
+| Sent, MB/s | 9; 14 | 24; 43 | 34; 60 | 45; 87 |
+| Threads that heavy steps occupied | 0.74; 1.6 | 0.47; 1.7 | 0.44; 1.4 | 0.35; 1.1 |
+| Thread budget | 2.0; 4 | 2.0; 4 | 2.0; 4 | 2.0; 4 |
+| Window, MB | 0.6; 6.0 | 1.2; 14 | 1.0; 12 | 1.7; 21 |
+| Time with excessive round trips, % (6; 20 without the queries) | 21; 46 | 15; 48 | 18; 54 | 23; 59 |
+| The same for WAL writes | 1; 8 | 1; 18 | 1; 19 | 1; 15 |
+
+The median server used a fraction of its thread budget. So the queries wait for the links and for their slowest servers, and further CPU time would not help them. They need fewer bytes.
+
+## Compressed exchanges
+
+A background fetch now compresses each run with zstd at level 1. It waits for a window anyway, while CPUs are idle, and fetches without light traffic stay as they were.
+In the simulator, a million integers with 20 significant bits take 1.7 MB on the links, where their values have 5.3. It has not run on separate machines.

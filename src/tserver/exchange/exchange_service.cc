@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "io/heavy_work_governor.h"
+#include "tserver/exchange/run_compression.h"
+
 namespace nyala {
 namespace {
 
@@ -22,7 +25,8 @@ ExchangeService::ExchangeService(RpcServer& rpc_server, ReplicaHost& host, Clust
     rpc_server.register_handler(method, PeerRole::kReadOnly, std::bind_front(handler, this));
   };
   register_handler(kRunTaskMethod, &ExchangeService::handle_run_task);
-  register_handler(kFetchOutputMethod, &ExchangeService::handle_fetch_output);
+  register_handler(kFetchOutputMethod, &ExchangeService::handle_fetch_output<false>);
+  register_handler(kFetchCompressedOutputMethod, &ExchangeService::handle_fetch_output<true>);
   register_handler(kRetainOutputsMethod, &ExchangeService::handle_retain_outputs);
 }
 
@@ -104,18 +108,27 @@ void ExchangeService::start_task(const TaskCallHandle& call, LoadedTask task) {
                     std::move(on_error));
 }
 
+template <bool kAcceptsCompression>
 void ExchangeService::handle_fetch_output(const SharedBytes& encoded, RpcResponder responder) {
   const Result<FetchOutputRequest> request = decode_message<FetchOutputRequest>(encoded);
   if (!request) return responder.send_error(request.error());
   Result<OutputStore::OutputHandle> output =
       resources_.outputs.find_output(request->attempt_id, request->task_id);
   if (!output) return responder.send_error(output.error());
+  const bool is_heavy = (*output)->get_fetch_permit()->get_class() == WorkClass::kHeavy;
+  // A background response waits for the window, beside which compression costs little.
+  const bool compresses_runs =
+      kAcceptsCompression && ((is_heavy && environment_.get_governor().is_active()) ||
+                              environment_.should_inject_fault("tserver.compress_runs"));
   Permit::submit_timed_step(
-      (*output)->get_fetch_permit(), [this, request = *request, output = *output, responder] {
+      (*output)->get_fetch_permit(), [=, this, request = *request, output = *output] {
         Result<SharedBytes> response =
             output->read_runs(request.partitions, request.first_run_index, false)
-                .transform([](const auto& runs) { return SharedBytes(encode_message(runs)); });
-        const bool is_heavy = output->get_fetch_permit()->get_class() == WorkClass::kHeavy;
+                .transform([&](FetchOutputResponse fetched) {
+                  if (compresses_runs)
+                    std::ranges::transform(fetched.runs, fetched.runs.begin(), compress_run);
+                  return SharedBytes(encode_message(fetched));
+                });
         environment_.get_loop().post_task([is_heavy, responder, response = std::move(response)] {
           if (!response) return responder.send_error(response.error());
           responder.send_shared_response(

@@ -28,6 +28,7 @@ class ExchangeService {
   using TaskCallHandle = std::shared_ptr<const TaskCall>;
 
   void handle_run_task(const SharedBytes& encoded, RpcResponder responder);
+  template <bool kAcceptsCompression>
   void handle_fetch_output(const SharedBytes& encoded, RpcResponder responder);
   void handle_retain_outputs(const SharedBytes& encoded, RpcResponder responder);
   /// See PermitOptions for `retry_bytes`.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "tserver/exchange/run_compression.h"
+
 namespace nyala {
 namespace {
 
@@ -140,8 +142,9 @@ void InputLoader::finish_load(Outcome outcome) {
 Result<std::vector<RunSlice>> decode_slices(std::span<const SharedBytes> runs,
                                             PartitionRange partitions, TaskMemory& memory) {
   std::vector<RunSlice> slices;
-  for (const SharedBytes& encoded : runs) {
-    ASSIGN_OR_RETURN(RunPointer run, decode_run(encoded.get_view()));
+  std::string scratch;
+  for (const SharedBytes& bytes : runs) {
+    ASSIGN_OR_RETURN(RunPointer run, expand_run(bytes.get_view(), scratch).and_then(decode_run));
     RETURN_IF_ERROR(memory.add_bytes(run->get_size_bytes()));
     slices.push_back({std::move(run), partitions.first, partitions.end});
   }

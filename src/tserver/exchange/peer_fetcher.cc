@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "common/version_gate.h"
 #include "protocol/cluster_admin_methods.h"
+#include "tserver/exchange/run_compression.h"
 
 namespace nyala {
 namespace {
@@ -64,7 +66,11 @@ void PeerFetcher::send_call(const Address& address, const FetchOutputRequest& re
   PeerConnection& connection = connections_[address];
   ++connection.call_count;
   if (connection.idle_timer) loop.cancel_timer(std::exchange(connection.idle_timer, {}));
-  rpc_client_.send_call(address, kFetchOutputMethod, encode_message(request), kFetchTimeout,
+  const RpcMethod method =
+      environment_.get_version_gate().is_feature_enabled(kCompressedRunsFeature)
+          ? kFetchCompressedOutputMethod
+          : kFetchOutputMethod;
+  rpc_client_.send_call(address, method, encode_message(request), kFetchTimeout,
                         [this, &loop, &connection, address,
                          on_response = std::move(on_response)](Result<SharedBytes> bytes) mutable {
                           on_response(std::move(bytes));

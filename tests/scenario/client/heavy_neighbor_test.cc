@@ -81,6 +81,22 @@ TEST_F(HeavyNeighborTest, exchange_leaves_the_queues_of_links_short) {
   for (const ColumnBatch& batch : batches_) EXPECT_EQ(batch.columns[0].get_int64(0), kRowCount);
 }
 
+TEST_F(HeavyNeighborTest, background_exchange_is_compressed) {
+  load_table();
+  ScanPlan plan = make_distinct_count();
+  plan.aggregates[0].argument->arguments[1] = make_constant(kInteger, int64_t{1} << 40);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().take_usage();
+  start_scan(plan);
+  check_small_requests();
+  EXPECT_EQ(batches_.at(0).columns[0].get_int64(0), kRowCount);
+  uint64_t sent_bytes = 0;
+  for (SimulatedNode& node : cluster_->get_tservers()) {
+    sent_bytes += node.get_machine().take_usage().sent_bytes;
+  }
+  // Two thirds of the values go to another server.
+  EXPECT_LT(sent_bytes, kRowCount * sizeof(int64_t) * 2 / 3 * 0.6);
+}
+
 TEST_F(HeavyNeighborTest, row_stream_leaves_the_queues_of_links_short) {
   load_table();
   ScanPlan plan = make_plan();
