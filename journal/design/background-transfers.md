@@ -83,4 +83,4 @@ On the local servers, with the first window, in one run of 10 s each. The p99 al
 
 ## What remains
 
-[The open issue](../bugs/open/heavy-work-misses-its-targets.md) lists it.
+[A governor](heavy-work-governor.md) has replaced the window per connection, which failed on 60 machines. [The open issue](../bugs/open/heavy-work-misses-its-targets.md) lists it.

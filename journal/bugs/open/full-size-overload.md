@@ -8,7 +8,7 @@
 - With 1,000 dashboard and 10,000 portal queries a second, 58 a second completed. Most failures were rejections, but other queries waited for up to 133 s, and over 1,300 timed out.
 - A gateway that lost 60% of its CPU time stalled its queries for 12 s. Another query timed out after a minute of waiting for a server that was idle.
 
-**Cause.** On 12 servers, dashboards [waited for the memory of the heavy queries](../../design/background-transfers.md), and for full links. Both are fixed, which was not enough on 60.
+**Cause.** On 12 servers, dashboards [waited for the memory of the heavy queries](../../design/background-transfers.md), and for full links. Both are fixed, which was not enough on 60. [The governor](../../design/heavy-work-governor.md) has since ended the delay by heavy queries.
 The rest is not traced. The record of the run names the suspects.
 
 **Fix.** [Overload control in the client](../../design/overload-control.md) rejects the excess lookups in the simulator.
