@@ -69,6 +69,23 @@ Links with over an eighth of a server's tablets stay, so an upgrade does not rea
 
 Balancing may give a server 8 peers beyond the width. With 4, the write rates of 600 servers with skewed tables stayed 36% above their mean, with 8 they stay 20% above it, and with the former 20 peers 10%.
 
+## Leaders within their capacity
+
+One server led 119 tablets, and in the next run the last ones to answer often led 75 to 100. A server could not give away the groups that prefer it, and took a slow leader's whatever its other follower had.
+A leader above its capacity now gives any group to a less loaded follower. A model of 60 servers with 50 leaders each, without timing; the most leaders of a server that is not slow, as the mean of 20 draws:
+
+| Slow servers | 4 peers: before | **Now** | 6 peers: before | Now |
+|---|---|---|---|---|
+| 4 | 95 | 78 | 93 | 76 |
+| 8 | 115 | 85 | 104 | 77 |
+| 17 | 125 | 103 | 118 | 88 |
+
+Its test found a cost of four peers: a third of five servers was rounded down to one, so two slow neighbors hid each other. It is now two.
+With all changes, the experiment has 722 to 728 frames a second with 4 peers, of which 57 are pings, and p50s of 39, 39 and 27 ms. With 6 peers, it has 769 to 778 frames, and 42, 46 and 31 ms.
+
+Evening out everything above 50 would give 65, 78 and 102, for many more transfers, each of which delays the batches in flight. With 17 slow servers, the mean is already 70.
+Six peers spread the load better than four, which this comparison of widths did not know when it chose four. Neither the rule nor that choice was measured against its alternative on real machines.
+
 ## A saturated link
 
 The failure timeout is now at least 32 typical round trips of the link, up to 4 s, which covers four retransmissions in a row. It stays below a second up to a round trip of 27 ms.

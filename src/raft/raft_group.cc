@@ -235,9 +235,9 @@ void RaftGroup::restore_commit_index(LogIndex index) {
   commit_index_ = std::max(commit_index_, index);
 }
 
-void RaftGroup::request_leadership(bool is_for_excess) {
+void RaftGroup::request_leadership(uint64_t load_permille) {
   if (leader_id_ && !is_leader() && can_lead())
-    send_in_term(leader_id_, {.kind = kTransferQuery, .round = is_for_excess});
+    send_in_term(leader_id_, {.kind = kTransferQuery, .round = load_permille});
 }
 
 void RaftGroup::discard_through(LogIndex index) {

@@ -161,8 +161,8 @@ class RaftGroup {
   EntryId get_voting_position() const;
   /// While false, the replica does not campaign, even on a transfer.
   void set_may_campaign(bool may_campaign) { may_campaign_ = may_campaign; }
-  /// Asks the leader for a transfer to this replica.
-  void request_leadership(bool is_for_excess = false);
+  /// Asks the leader for a transfer to this replica. See MessageKind::kTransferQuery.
+  void request_leadership(uint64_t load_permille = 0);
 
   /// Sets HardState::is_unverified without persisting it, unless the group has no other member and
   /// `has_lost_writes` is false. Requires that no message has been handled.

@@ -31,8 +31,8 @@ enum class MessageKind : uint8_t {
   kStepDown,     ///< The sender no longer leads in `term`.
   kCampaignNow,  ///< Completes a leadership transfer; `index` is the commit index.
   /// The sender is ready to take over. From a leader, it invites this message from the voters that
-  /// have applied the entry at `index`. With a `round` of 1, the sender only offers to relieve a
-  /// server that leads too many groups.
+  /// have applied the entry at `index`. With a `round`, the sender only offers to relieve a
+  /// server that leads too many groups, and would then have that many thousandths of its capacity.
   kTransferQuery,
   kCloseRequest,    ///< Asks the leader to close `timestamp`.
   kCloseGrant,      ///< No entry after `index` will commit at or below `timestamp`.

@@ -105,6 +105,7 @@ class HostContext {
   uint64_t stable_tick_count = 0;
   /// The leaderships that this host may still give up in this tick because of its capacity.
   size_t excess_leader_count = 0;
+  size_t leader_capacity = 1;
   /// See ReplicaHost::record_master_contact.
   bool is_isolated_from_masters = false;
   /// See ReplicaHost::set_time_source. May be null.

@@ -17,6 +17,8 @@ constexpr size_t kMaxTransferTicks = kTicksPerFailureTimeout / 2;
 constexpr uint64_t kTicksPerCopyOffer = kTicksPerFailureTimeout / 2;
 /// A transfer that fails blocks writes meanwhile, so attempts are this far apart.
 constexpr uint64_t kTicksPerTransferAttempt = 3 * kTicksPerFailureTimeout;
+/// A server above its capacity relieves another only while that stays fuller by this much.
+constexpr uint64_t kMinReliefPermille = 100;
 /// When a new leader with an apply backlog offers its leadership before that interval has passed.
 constexpr std::array<size_t, 3> kEarlyOfferTicks{3, 6, 12};
 constexpr size_t kMaxBlockedTicks = 4 * kTicksPerFailureTimeout;
@@ -346,9 +348,9 @@ void HostedReplica::handle_message(ServerId sender, const RaftMessage& message) 
   // A recovered group can be at a lower index than the one that has removed this replica.
   if (get_recovery_epoch(message.term) > get_recovery_epoch(get_term())) membership_index_ = {};
   if (!message.entries.empty() && !admit_append(sender, message)) return;
-  if (message.kind == MessageKind::kTransferQuery && message.round != 0) {
-    if (context_.excess_leader_count == 0) return;
-    --context_.excess_leader_count;
+  if (message.kind == MessageKind::kTransferQuery && message.round != 0 &&
+      !accept_relief(message.round)) {
+    return;
   }
   context_.are_members_changed |= message.kind == MessageKind::kStateResponse;
   group_.handle_message(sender, message);
@@ -629,31 +631,56 @@ bool HostedReplica::has_apply_backlog() const {
 }
 
 bool HostedReplica::is_first_with_capacity() const {
-  const PeerTransport& transport = *context_.transport;
   const Configuration& configuration = group_.get_configuration();
-  const ServerId leader_id = group_.get_leader_id();
-  if (transport.get_own_condition() > transport.get_condition(leader_id)) return false;
   return std::ranges::none_of(configuration.members, [&](const Member& member) {
     const ServerId voter = member.server_id;
-    // A full leader keeps what it has, so that no leadership moves back and forth.
-    const LeaderLoad limit = voter == leader_id ? LeaderLoad::kExcessive : LeaderLoad::kFull;
     return member.is_voter && is_peer_up(voter) && is_preceded_by(voter) &&
-           (voter == configuration.preferred_leader || transport.get_leader_load(voter) < limit);
+           (voter == configuration.preferred_leader || voter == group_.get_leader_id() ||
+            context_.transport->get_leader_load(voter) == LeaderLoad::kNormal);
   });
 }
 
+bool HostedReplica::is_ready_to_succeed() const {
+  const PeerTransport& transport = *context_.transport;
+  const ServerId leader_id = group_.get_leader_id();
+  return group_.get_configuration().preferred_leader && !is_leader() && is_running() && leader_id &&
+         context_.tick_count >= next_transfer_tick_ &&
+         transport.get_own_condition() <= transport.get_condition(leader_id) &&
+         !has_apply_backlog() && group_.can_lead() && may_lead();
+}
+
 bool HostedReplica::request_leadership(bool has_capacity) {
-  const ServerId preferred_leader = group_.get_configuration().preferred_leader;
-  if (!preferred_leader || is_leader() || !is_running() || !group_.get_leader_id() ||
-      (!has_capacity && preferred_leader != context_.options.server_id) ||
-      context_.tick_count < next_transfer_tick_ || !is_first_with_capacity() ||
-      has_apply_backlog() || !group_.can_lead() || !may_lead()) {
+  const bool is_preferred =
+      group_.get_configuration().preferred_leader == context_.options.server_id;
+  if (is_leader() || !(has_capacity || (is_preferred && has_slow_leader())) ||
+      !is_first_with_capacity() || !is_ready_to_succeed()) {
     return false;
   }
   next_transfer_tick_ = context_.tick_count +
                         (has_slow_leader() ? kTicksPerFailureTimeout : kTicksPerTransferAttempt);
   expect_leader(context_.options.server_id, get_term() + 1);
-  group_.request_leadership(/*is_for_excess=*/is_preceded_by(group_.get_leader_id()));
+  group_.request_leadership();
+  return true;
+}
+
+bool HostedReplica::offer_relief(uint64_t load_permille) {
+  const ServerId leader_id = group_.get_leader_id();
+  if (!is_peer_up(leader_id) ||
+      context_.transport->get_leader_load(leader_id) != LeaderLoad::kExcessive ||
+      !is_ready_to_succeed()) {
+    return false;
+  }
+  expect_leader(context_.options.server_id, get_term() + 1);
+  group_.request_leadership(load_permille);
+  return true;
+}
+
+bool HostedReplica::accept_relief(uint64_t load_permille) {
+  size_t& excess_count = context_.excess_leader_count;
+  if (excess_count == 0 || !check_leadership()) return false;
+  const uint64_t remaining_permille = 1000 + 1000 * (excess_count - 1) / context_.leader_capacity;
+  if (load_permille > 1000 && load_permille > remaining_permille - kMinReliefPermille) return false;
+  --excess_count;
   return true;
 }
 

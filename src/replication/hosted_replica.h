@@ -102,8 +102,12 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   void process_work() override;
   void handle_hedge_timeout() override;
   /// Asks for leadership if this replica is ready, and is the first in the order of succession
-  /// whose server has capacity. The preferred leader needs none. Returns whether it asked.
+  /// whose server has capacity. The preferred leader needs none for a slower leader's group.
+  /// Returns whether it asked.
   bool request_leadership(bool has_capacity);
+  /// Offers to lead if the leader's server is above its capacity. With this group, this server
+  /// would have `load_permille` of its own. Returns whether it offered.
+  bool offer_relief(uint64_t load_permille);
   /// True if this replica could serve at once, and has not started too many takeovers.
   bool may_take_over() const;
   /// Starts an election against the present leader, if may_take_over(). Returns whether it did.
@@ -214,7 +218,11 @@ class HostedReplica final : public Replica, public BatchedWorker, private RaftDr
   /// True if the followers that are not slow can elect a leader without this one.
   bool has_fast_majority() const;
   bool may_lead() const;
-  /// True if no voter that is up and has capacity precedes this one, and the leader is no faster.
+  /// True if this replica could serve at once, and the leader is no faster.
+  bool is_ready_to_succeed() const;
+  /// Takes the answer to offer_relief from HostContext::excess_leader_count.
+  bool accept_relief(uint64_t load_permille);
+  /// True if neither the leader nor a voter that is up and has capacity precedes this one.
   bool is_first_with_capacity() const;
   Result<void> check_leadership() const;
   Result<void> check_proposal_capacity(ProposalClass proposal_class, size_t size_bytes) const;

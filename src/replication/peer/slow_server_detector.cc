@@ -52,8 +52,11 @@ constexpr int kMaxChanceFactor = 3;
 /// With fewer servers, it is unknown which end of a link is slow.
 constexpr size_t kMinComparedCount = 3;
 
-/// Returns how many of `server_count` servers can be left at once: a third, as a rack.
-size_t get_max_outlier_count(size_t server_count) { return std::max<size_t>(1, server_count / 3); }
+/// Returns how many of `server_count` servers can be left at once: a third, as a rack. It is
+/// rounded to the nearest, because two of a server's four peers are in one rack.
+size_t get_max_outlier_count(size_t server_count) {
+  return std::max<size_t>(1, (server_count + 1) / 3);
+}
 
 /// Returns the delay that `count` of `delays` reach, and reorders them.
 Duration select_reached_delay(std::span<Duration> delays, size_t count) {

@@ -14,6 +14,7 @@ constexpr size_t kMaxRequestsPerTick = 64;
 /// Most of an excess leaves sooner, for the voters that precede this server anyway.
 constexpr uint64_t kMinExcessTicks = 2 * kTicksPerFailureTimeout;
 
+constexpr uint64_t kTicksPerRelief = kTicksPerFailureTimeout;
 /// Each step of a return has this many times the leaderships of the previous one.
 constexpr size_t kReturnStepFactor = 4;
 constexpr uint64_t kTicksPerReturnStep = kTicksPerFailureTimeout;
@@ -30,6 +31,16 @@ double compute_share(ServerId server_id, std::span<HostedReplica* const> replica
     preferred_count += configuration.preferred_leader == server_id;
   }
   return std::max(even_share, preferred_count);
+}
+
+void offer_relief(std::span<HostedReplica* const> replicas, size_t leader_count, size_t capacity,
+                  size_t reserve_capacity) {
+  const size_t max_count = std::min(reserve_capacity, leader_count + kMaxRequestsPerTick);
+  for (HostedReplica* replica : replicas) {
+    if (leader_count >= max_count) break;
+    leader_count +=
+        replica->offer_relief(std::max<size_t>(1, 1000 * (leader_count + 1) / capacity));
+  }
 }
 
 }  // namespace
@@ -62,10 +73,15 @@ void LeaderBalancer::handle_tick(std::span<HostedReplica* const> replicas, bool 
     request_count += replica->request_leadership(leader_count + request_count <
                                                  (has_slower_leader ? reserve_capacity : capacity));
   }
+  if (may_request && !return_ && request_count == 0 && !transport.has_recent_delay() &&
+      context_.tick_count % kTicksPerRelief == 0) {
+    offer_relief(replicas, leader_count, capacity, reserve_capacity);
+  }
   if (return_ && may_request) {
     return_->request_count -= request_count;
     advance_return();
   }
+  context_.leader_capacity = capacity;
   excess_tick_count_ = leader_count > capacity ? excess_tick_count_ + 1 : 0;
   load_ = leader_count < capacity ? LeaderLoad::kNormal : LeaderLoad::kFull;
   if (excess_tick_count_ >= kMinExcessTicks) load_ = LeaderLoad::kExcessive;

@@ -11,7 +11,7 @@ namespace nyala {
 /// A server's *share* is the number of groups that prefer it, or of those that it would lead if
 /// each of their voters led as often, whichever is greater. Its capacity is 1.5 times that, which
 /// suffices for the loss of one of three racks. It exceeds that only for the groups of slower
-/// servers, and only while it has CPU time to spare. Thread ownership: the event loop.
+/// or fuller servers, and only while it has CPU time to spare. Thread ownership: the event loop.
 class LeaderBalancer {
  public:
   explicit LeaderBalancer(HostContext& context) : context_(context) {}

@@ -50,6 +50,43 @@ TEST_F(LeaderBalancerTest, a_successor_keeps_no_more_than_its_capacity) {
   EXPECT_EQ(count_elections(), election_count);
 }
 
+TEST(LeaderBalancer, the_successor_of_two_slow_neighbors_passes_groups_along_the_ring) {
+  constexpr size_t kHostCount = 9;
+  constexpr size_t kShare = 20;
+  SimulatedHosts hosts(kHostCount, {});
+  for (size_t index = 0; index < kHostCount * kShare; ++index) {
+    hosts.create_group({index + 1},
+                       {index % kHostCount, (index + 1) % kHostCount, (index + 2) % kHostCount});
+  }
+  const auto count_leaders = [&] {
+    std::vector<size_t> counts;
+    for (const SimulatedHost& host : hosts.get_hosts()) {
+      counts.push_back(
+          std::ranges::count_if(host.host->get_replica_statuses(), &ReplicaStatus::is_leader));
+    }
+    return counts;
+  };
+  const auto set_delay = [&](Duration delay) {
+    for (const size_t index : {0, 1}) {
+      hosts.get_simulation().set_send_delay(hosts.get_host(index).name, delay, 1);
+      hosts.get_simulation().run_for(10s);
+    }
+  };
+  hosts.get_simulation().run_for(5s);
+  set_delay(20ms);
+  const std::vector<size_t> counts = count_leaders();
+  EXPECT_EQ(counts[0] + counts[1], 0);
+  // Host 2 would otherwise lead 2.5 shares.
+  EXPECT_LT(std::ranges::max(counts), 2 * kShare);
+  for (size_t step = 0; step < 100; ++step) {
+    hosts.get_simulation().run_for(200ms);
+    ASSERT_EQ(count_leaders(), counts);
+  }
+  set_delay(0ms);
+  hosts.get_simulation().run_for(10s);
+  EXPECT_EQ(count_leaders(), std::vector(kHostCount, kShare));
+}
+
 TEST(LeaderBalancer, a_slow_leader_keeps_no_group_whose_only_other_voter_is_at_its_capacity) {
   constexpr uint64_t kGroupCount = 40;
   SimulatedHosts hosts(6, {});
