@@ -68,6 +68,8 @@ class BlockingClient::Impl {
     } while (!has_finished && !(polls_interrupts && options_.is_interrupted()));
     get_context().scheduler.suspend_time();
     last_run_time_ = environment_->get_loop().get_monotonic_time();
+    if (last_run_time_ - start_time > kInterruptInterval)
+      last_long_wait_ = last_run_time_ - start_time;
     return has_finished;
   }
 
@@ -123,15 +125,15 @@ class BlockingClient::Impl {
   }
 
   /// Returns is_done(). With a shared client, a poll shares the wakeup of a tick if there is one,
-  /// and the interval grows with the wait since `start_time`.
+  /// and the interval grows with the wait since `start_time` and with the last long one.
   bool run_until_poll(const std::function<bool()>& is_done, MonotonicTime start_time) {
     EventLoop& loop = environment_->get_loop();
     if (!options_.client.shared_client) return loop.run_until(is_done, kInterruptInterval);
     const MonotonicTime now = loop.get_monotonic_time();
     const MonotonicTime poll_time = now + kInterruptInterval;
-    const Duration interval =
-        std::max(get_context().scheduler.get_tick_interval(),
-                 std::min(now - start_time, client_internal::Scheduler::kMaxTickInterval));
+    const Duration interval = std::max(get_context().scheduler.get_tick_interval(),
+                                       std::min(std::max(now - start_time, 2 * last_long_wait_),
+                                                client_internal::Scheduler::kMaxTickInterval));
     loop.run_until([&] { return is_done() || loop.get_monotonic_time() >= poll_time; },
                    interval + kInterruptInterval);
     return is_done();
@@ -154,6 +156,8 @@ class BlockingClient::Impl {
 
   const pid_t process_id_ = getpid();
   MonotonicTime last_run_time_;
+  /// A slow cluster must not cost its thousands of waiting sessions further wakeups.
+  Duration last_long_wait_{};
   ConnectOptions options_;
   std::unique_ptr<Environment> environment_;
   /// Outlives the client, whose operations may hold leases.
