@@ -18,6 +18,9 @@ class TabletList {
  public:
   TabletList() = default;
   explicit TabletList(std::vector<RemoteTablet*> tablets);
+  /// A move would leave view_ without its owner.
+  TabletList(const TabletList&) = default;
+  TabletList& operator=(const TabletList&) = default;
 
   RemoteTablet* const* begin() const { return view_.data(); }
   RemoteTablet* const* end() const { return view_.data() + view_.size(); }
