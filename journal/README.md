@@ -54,6 +54,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [The gateway's process and catalog](design/gateway-process.md)
 - [The gateway's CPU time per query](design/gateway-query-costs.md)
 - [The gateway's cost per read](design/gateway-read-costs.md)
+- [The threads of a gateway's scans](design/gateway-threads.md)
 - [A global index](design/global-index.md)
 - [One governor for all heavy work](design/heavy-work-governor.md)
 - [A rejected prepare holds its work](design/held-rejections.md)

@@ -74,6 +74,6 @@ So scans of all rows that take under 20 ms alone now get down to a quarter of th
 - A pool only shows its excess if it has more connections than complete in about 0.3 s. One gateway's 2,000 are too few for 10,000 queries/s.
 - A scan thread waits for a CPU behind the backends that it wakes, although a third of the CPUs are idle. A higher priority needs privileges.
 - Statements that compute for over 0.5 s in the gateway lose their slot, and are not limited.
-- Independent native processes with one scan each share no limit. The servers' admission covered them. A delay between one client's scans would too, but would also slow a lone client on a slow server.
+- Independent native processes with one scan each share no limit. They [now pause](gateway-threads.md) between scans.
 - A read that fails or is cancelled gives no sample, so a class whose reads all time out is not congested.
 - A statement with several scans, and a distributed query, wait after their snapshot is chosen.
