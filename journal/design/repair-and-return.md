@@ -30,7 +30,7 @@ With 20 ms of foreign delay during every second period of 2 s, `copy_throttle_te
 | Ship the rows that changed since its last timestamp | It needs history for that long, and a second way to build a replica's undo and retry records |
 | **Keep the log** | Chosen. Production writes about 1 MB/s per server, so 30 minutes take 2 GB |
 
-Every voter keeps it, because leaders move every few seconds. A replica stops when its log has an entry for each KiB of its files, since a copy is then cheaper; that constant is an estimate.
+Every voter keeps it, also for up to 5 minutes after the return, because leaders move every few seconds. A replica stops when its log has an entry for each KiB of its files, since a copy is then cheaper; that constant is an estimate.
 Half of the spill space stays for the members that are being copied. Otherwise a load beside a dead server would discard their entries too, and the repair would never end.
 
 ## Leaderships

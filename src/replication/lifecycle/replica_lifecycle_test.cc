@@ -141,10 +141,14 @@ TEST(LogTrimming, a_follower_of_a_large_tablet_catches_up_from_any_leaders_log_a
       cluster.write_values(kTabletId, 50);
       cluster.get_simulation().run_for(1min);
     }
-    cluster.get_host(0).host->resign_leaderships(1s, [] {});
-    cluster.write_values(kTabletId, 50);
-    ASSERT_EQ(cluster.find_leader(kTabletId), &cluster.get_host(2));
+    // The leader changes after the return, but before the follower has caught up.
+    cluster.get_simulation().set_link_blocked("host0", "host1", true);
     check_ok(cluster.start_host(cluster.get_host(1)));
+    cluster.get_simulation().run_for(1min);
+    cluster.get_host(0).host->resign_leaderships(1s, [] {});
+    cluster.write_values(kTabletId, 1);
+    ASSERT_EQ(cluster.find_leader(kTabletId), &cluster.get_host(2));
+    cluster.get_simulation().unblock_links();
     EXPECT_TRUE(cluster.wait_for_convergence());
     EXPECT_EQ(cluster.get_host(1).factory->installed_checkpoint_count, disk_bytes < 1 << 20);
   }

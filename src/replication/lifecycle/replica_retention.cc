@@ -26,11 +26,12 @@ void HostedReplica::retain_log(LogIndex index) {
   retention_end_tick_ = context_.tick_count + kLogRetentionTicks;
 }
 
-// Any voter may lead when the member returns, and only a leader knows which entries it has.
+// Any voter may lead until the member has caught up, and only a leader knows which entries it has.
 bool HostedReplica::retains_log_for_down_member() const {
   const auto may_return = [this](const Member& member) {
     const size_t down_tick_count = context_.transport->get_down_tick_count(member.server_id);
-    return down_tick_count != 0 && down_tick_count <= kMaxAwaitedDownTicks;
+    return (down_tick_count != 0 && down_tick_count <= kMaxAwaitedDownTicks) ||
+           context_.transport->is_peer_returning(member.server_id);
   };
   const RaftLog& log = group_.get_log();
   return is_running() && context_.has_spare_spill_space &&

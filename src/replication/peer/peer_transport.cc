@@ -31,6 +31,7 @@ constexpr int kFailureRoundTripCount = 32;
 constexpr size_t kMaxSaturatedFailureTicks = 4 * kTicksPerFailureTimeout;
 /// TCP backs off for minutes, so a connection across a partition is replaced instead.
 constexpr size_t kTicksPerReconnect = 2 * kTicksPerFailureTimeout;
+constexpr size_t kMaxReturnTicks = 300 * kTicksPerFailureTimeout;
 /// A server that shares no group with this one is forgotten after this much silence.
 constexpr size_t kTicksBeforeForgetting = 600 * kTicksPerFailureTimeout;
 /// A verdict needs recurring delays on two links, and an idle link has too few samples to show
@@ -500,7 +501,8 @@ void PeerTransport::update_peer_state(Peer& peer) {
   peer.reverse_connection = is_up && !peer.is_relayed ? peer.offered_connection : std::nullopt;
   if (is_up) {
     ++peer.outgoing_session;
-    peer.down_tick_count = 0;
+    peer.return_tick_count =
+        std::clamp(std::exchange(peer.down_tick_count, 0), peer.return_tick_count, kMaxReturnTicks);
     handler_.handle_peer_up(peer.server_id);
   } else {
     if (!peer.frame.empty()) peer.frame.resize(sizeof(FrameHeader));
@@ -545,6 +547,7 @@ void PeerTransport::handle_tick(bool is_copying) {
         std::min<size_t>(kFailureRoundTripCount * peer.timing.link.reference.typical / tick_period,
                          kMaxSaturatedFailureTicks));
     if (peer.suspect_tick_count > 0) --peer.suspect_tick_count;
+    if (peer.return_tick_count > 0) --peer.return_tick_count;
     if (++peer.unresponsive_tick_count >=
         std::max(peer.extended_failure_tick_count, kMinFailureTicks)) {
       peer.is_inbound_alive = false;
@@ -750,6 +753,11 @@ uint8_t PeerTransport::get_peer_write_pressure() const {
 size_t PeerTransport::get_down_tick_count(ServerId server_id) const {
   const Peer* peer = find_peer(server_id);
   return peer == nullptr ? 0 : peer->down_tick_count;
+}
+
+bool PeerTransport::is_peer_returning(ServerId server_id) const {
+  const Peer* peer = find_peer(server_id);
+  return peer != nullptr && peer->return_tick_count > 0;
 }
 
 Address PeerTransport::get_peer_address(ServerId server_id) const {

@@ -133,6 +133,9 @@ class PeerTransport {
   uint8_t get_peer_write_pressure() const;
   /// Returns the ticks since the peer was last up, which is zero if it is up.
   size_t get_down_tick_count(ServerId server_id) const;
+  /// True for as long after an outage as that had lasted, up to 5 minutes. The peer may still be
+  /// catching up.
+  bool is_peer_returning(ServerId server_id) const;
   /// Returns the empty string for an unknown server.
   Address get_peer_address(ServerId server_id) const;
   std::vector<PeerStatus> get_peers() const;
@@ -163,6 +166,8 @@ class PeerTransport {
     bool is_inbound_alive = false;
     size_t unresponsive_tick_count = 0;
     size_t down_tick_count = 0;
+    /// The remaining ticks of is_peer_returning.
+    size_t return_tick_count = 0;
     /// The connection of the peer's latest frame, if that has offered it for frames in return.
     std::optional<RpcResponder> offered_connection;
     /// If set, it replaces this server's own connection. Only while the peer is up.
