@@ -64,7 +64,7 @@ sum of the squared weights of the links. `peer_consolidation_test.cc`, 30 server
 | Six servers join, and consolidation follows | 7.7, then 7.5 | 9.3, then 5.6 |
 | A skew moves 70 to 80 replicas, and ends | 7.5, then 4.1 | 8.1, then 4.0 |
 
-Without the first rule, the third replacement in three racks left 6.7 and 17. Consolidating at once cost up to 15% more copies when servers or a rack were added.
+Without the first rule, the third replacement in three racks left 6.7 and 17. Consolidating at once exceeded the tests' limits on the copies for added servers or racks by up to 15%.
 Links with over an eighth of a server's tablets stay, so an upgrade does not rearrange the tables of width 10. **Growth does not restore a ring:** that would move most replicas.
 
 Balancing may give a server 8 peers beyond the width. With 4, the write rates of 600 servers with skewed tables stayed 36% above their mean, with 8 they stay 20% above it, and with the former 20 peers 10%.
