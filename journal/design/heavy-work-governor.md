@@ -102,4 +102,22 @@ The median server used a fraction of its thread budget. So the queries wait for 
 ## Compressed exchanges
 
 A background fetch now compresses each run with zstd at level 1. It waits for a window anyway, while CPUs are idle, and fetches without light traffic stay as they were.
-In the simulator, a million integers with 20 significant bits take 1.7 MB on the links, where their values have 5.3. It has not run on separate machines.
+In the simulator, a million integers with 20 significant bits take 1.7 MB on the links, where their values have 5.3.
+
+## On 24 machines again
+
+**Question.** Do the smaller fetches give the heavy queries their rate back on real tunnels, where compression competes with the tunnel for CPU time? The simulator has no such cost.
+
+The same layout and traffic as before, with all changes above, for 7 minutes. **These were other and quieter machines**, so the rows compare only loosely with the first table. Each is one run of 20 to 30 s beside the neighbors, with checked answers.
+
+| Neighbors | Write p99 alone; beside, ms | Query p99 | Heavy queries completed |
+|---|---|---|---|
+| The four queries, just after the load | 37; 277 | 37; 423 | 27 |
+| The same again | 92; 81 | 78; 63 | 43 |
+| Two distinct counts, three joins and three sorts | 92; 472 | 46; 138 | 47 |
+| Three loads, from the machine of the writers | 74; 516 | 75; 97 | |
+
+- In the second run, heavy steps used 0.2 to 0.75 cores of each of six sampled servers, which sent 8 to 27 MB/s. About 2.8 cores were idle without them.
+- The first run's p99 comes from the first two seconds of the queries, in which `prefault` used up to 0.4 cores. Its later intervals had 37 to 110 ms. Two earlier runs after a restart had the same peak.
+- Beside eight queries the median write rose from about 20 to 95 ms, and stayed there. That was not traced.
+- The loaders shared four cores and one link with the writers, so that row does not show whether the servers delayed the writes. No load finished, and hardly a row was acknowledged in 20 s.
