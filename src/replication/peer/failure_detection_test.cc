@@ -356,9 +356,12 @@ TEST(FailureDetection, two_peers_share_one_connection_also_after_its_reset) {
 
 TEST(FailureDetection, a_link_with_traffic_needs_no_probes) {
   BalancedHosts cluster;
+  // One late round trip starts the probes, and makes no host slow.
   cluster.get_simulation().set_send_delay("host0", 100ms, 1);
-  cluster.write_all_groups();
+  check_ok(cluster.start_write(cluster.get_host(0), kFirstTabletId));
+  cluster.get_simulation().run_for(1ms);
   cluster.get_simulation().set_send_delay("host0", 0ms, 0);
+  cluster.get_simulation().run_for(1s);
   const auto count_pings = [&] { return cluster.sum_counter("nyala_raft_sent_pings_total"); };
   const double ping_count = count_pings();
   for (size_t step = 0; step < 500; ++step, cluster.get_simulation().run_for(2ms)) {
