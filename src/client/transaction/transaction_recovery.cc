@@ -199,7 +199,8 @@ class TransactionRecovery::Run {
                 if (own_reply.state != kPrepared) return spread_decision(own_reply);
                 send_step(other_tablets_, TransactionStep::kFence, {}, is_decided,
                           [this, is_timely = own_reply.is_timely](const auto& reply) {
-                            is_timely&& reply.is_timely ? pin_votes() : log_decision(reply);
+                            if (is_timely && reply.is_timely) return pin_votes();
+                            log_decision(reply);
                           });
               });
   }

@@ -1,9 +1,11 @@
 // Commits that return once their prepares are durable. tests/simulation adds random faults.
-#include <list>
 #include <ranges>
 #include <set>
 
+#include "common/version_gate.h"
+#include "protocol/catalog_change_methods.h"
 #include "protocol/transaction_protocol.h"
+#include "protocol/version_methods.h"
 #include "scenario/client/client_fixture.h"
 
 namespace nyala {
@@ -84,6 +86,12 @@ class OneRoundCommitTest : public ClientTest {
       get_simulation().set_link_blocked("writer", node.get_host_name(), true);
   }
 
+  /// Its last messages are lost.
+  void kill_writer() {
+    isolate_writer();
+    get_writer_machine().kill_process();
+  }
+
   std::vector<int64_t> keys_;
   std::optional<Client> writer_;
   std::unique_ptr<Transaction> transaction_;
@@ -155,11 +163,56 @@ TEST_F(OneRoundCommitTest, reports_a_rejected_row) {
   EXPECT_EQ(read_count(), count);
 }
 
-TEST_F(OneRoundCommitTest, takes_two_rounds_at_the_previous_cluster_version) {
+TEST_F(OneRoundCommitTest, takes_two_rounds_until_the_upgrade_is_finalized) {
   cluster_options_.cluster_version = kOneRoundCommitFeature.version - 1;
   start_with_writer();
+  int64_t count = read_count() + 1;
   check_ok(run_commit());
   EXPECT_EQ(count_early_results(), 0);
+  SimulatedNode& master = cluster_->get_masters().front();
+  master.get_machine().kill_process();
+  master.get_machine().install_program(get_build_version());
+  check_ok(master.start_server());
+  get_simulation().run_for(3s);
+  // The writer may learn the version before some of the servers that recover its commit.
+  client_->get_master_client().send_call(kFinalizeUpgradeMethod, {}, 1min,
+                                         [](const auto& status) { EXPECT_TRUE(status); });
+  for (const MonotonicTime end_time = get_time() + 1min; count_early_results() == 0; ++count) {
+    ASSERT_LT(get_time(), end_time);
+    check_ok(run_commit());
+  }
+  kill_writer();
+  EXPECT_EQ(read_count(), count);
+  EXPECT_GT(count_recoveries(), 0);
+}
+
+/// The parameter is true if the dropped table has the home.
+class DroppedParticipantTest : public OneRoundCommitTest,
+                               public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Homes, DroppedParticipantTest, testing::Bool());
+
+TEST_P(DroppedParticipantTest, an_undelivered_commit_survives_a_drop_and_a_split) {
+  start_with_writer(make_count_table(4));
+  CreateTable definition = make_count_table(2);
+  definition.name = "other";
+  const TableHandle other_table = check_ok(run_operation<TableHandle>(
+      [&](auto on_result) { client_->create_table(definition, on_result); }));
+  const int64_t count = read_count();
+  if (!GetParam()) check_ok(transaction_->add_writes(table_, make_increments(1000, 1001)));
+  check_ok(transaction_->add_writes(other_table, make_increments(0, 20)));
+  const Timestamp commit_time = check_ok(run_commit()).commit_timestamp;
+  ASSERT_EQ(count_early_results(), 1);
+  kill_writer();
+  client_->set_tablet_count(table_->name, 8, [](const Result<void>& split) { EXPECT_TRUE(split); });
+  pb::ChangeCatalogRequest request;
+  request.set_request_id(1);
+  request.add_changes()->set_table_id(other_table->id.value);
+  request.mutable_changes(0)->mutable_drop_table();
+  check_ok(client_->get_master_client().run_call(kChangeCatalogMethod, request, 1min));
+  get_simulation().run_for(5s);
+  EXPECT_EQ(read_count({.snapshot = Snapshot{commit_time}}), count + 1);
+  EXPECT_EQ(client_->get_current_routes(table_)->tablets.size(), 8);
+  EXPECT_GT(count_recoveries(), 0);
 }
 
 TEST_F(OneRoundCommitTest, takes_two_rounds_with_single_replicas) {
@@ -192,8 +245,7 @@ TEST_F(OneRoundCommitTest, an_acknowledged_commit_survives_without_any_decision)
     const int64_t count = read_count();
     const Timestamp commit_time = check_ok(run_commit()).commit_timestamp;
     ASSERT_EQ(count_early_results(), 1);
-    isolate_writer();
-    get_writer_machine().kill_process();
+    kill_writer();
     get_simulation().run_for(delay);
     for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().cut_power();
     for (SimulatedNode& node : cluster_->get_tservers()) check_ok(node.start_server());
@@ -336,8 +388,7 @@ TEST_F(UnavailableParticipantTest, no_recovery_aborts_without_the_vote_of_every_
   const int64_t count = read_count();
   check_ok(run_commit());
   ASSERT_EQ(count_early_results(), 1);
-  isolate_writer();
-  get_writer_machine().kill_process();
+  kill_writer();
   set_tablet_paused(1, true);
   get_simulation().run_for(10s);
   set_tablet_paused(1, false);
