@@ -2,13 +2,13 @@
 
 **Found by** new seeds of 0.6.0. All but 960001636, which was not tried there, fail in the same way at 6edab513. None reports a lost write or a wrong answer.
 
-| Seed | A producer's write | What its log shows |
+| Seed | A producer's write | Cause |
 |---|---|---|
-| 961000784 | Times out 8.2 s after the last fault, where 8 s are allowed | Its tablet has a backlog of entries, and applies about 60 a second |
-| 961005388 | Is a resend with an unknown outcome | A range was dropped, and added again 0.5 s earlier with more tablets, while disks were full |
-| 961015414 | Times out while a replica is starting or being rebuilt | Not read |
-| 960001636, 9150371 | Times out during splits | They resemble [a known case](write-times-out-during-repeated-splits.md), but `can_exceed_short_timeout` does not cover them |
+| 961000784 | Times out 8.2 s after the last fault, where 8 s are allowed | The injection site `replication.small_appends`, which leaves a replica 256 unacknowledged bytes. With delays of 20 ms, its tablet commits 70 entries a second, and has a backlog of up to 350 after the faults. The product has no such limit |
+| 961015414 | Times out 20 s after a period in which a tenth of all file operations failed | All three replicas of its tablet failed to open seven times, counted as damaged and waited for a copy, which none could give. Each would have opened its data again after a backoff. By reading, `reopen_if_due` postpones that by 5 s while there is a leader, and so also for the failed replica that leads to hand over its log. That happened in two terms. The run ends there, so it does not show when the tablet would have returned |
+| 961005388 | Is a resend with an unknown outcome | Not traced. A range was dropped, and added again 0.5 s earlier with more tablets. A full disk had delayed the archiving of one tablet's records |
+| 960001636, 9150371 | Times out during splits | Not traced. They resemble [a known case](write-times-out-during-repeated-splits.md), but `can_exceed_short_timeout` does not cover them |
 
-**Cause.** None was traced, and no fix was tried. The simulator's checks are unchanged.
+**Fix.** None was tried, and the simulator's checks are unchanged. For the second seed, a leader without data should not count as a source of copies, which its followers cannot tell yet.
 
 **Test.** None: any change of the code can alter a seed's schedule, and no directed one is known. `nyala-simulate --seed SEED` repeats the first three at 6eed196b.
