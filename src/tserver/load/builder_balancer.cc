@@ -12,8 +12,12 @@ using namespace std::chrono_literals;
 
 /// The time constant of the rate.
 constexpr double kRateSeconds = 20;
-/// A shorter queue is not worth sending rows again.
+/// A shorter queue is not worth sending rows again, unless the receiver is so many times faster. A
+/// slow server that builds without a pause also delays the files that it receives.
 constexpr double kMinWaitingSeconds = 3;
+constexpr double kMinRateRatio = 3;
+/// Jobs that end between two calls of record_busy_time are not counted.
+constexpr double kMinBusySeconds = 0.1;
 /// With the tablet, the receiver's drain time must stay below this part of the sender's.
 constexpr double kMaxDrainTimeRatio = 0.7;
 /// The rows of an accepted tablet take some time to appear in the backlog.
@@ -51,17 +55,13 @@ void BuilderBalancer::record_busy_time(Duration duration, size_t running_bytes) 
 }
 
 double BuilderBalancer::get_rate() const {
-  if (busy_seconds_ == 0) return 0;
   // Until the first jobs end, this is an upper bound.
-  return (built_bytes_ != 0 ? built_bytes_ : static_cast<double>(running_bytes_)) / busy_seconds_;
+  return (built_bytes_ != 0 ? built_bytes_ : static_cast<double>(running_bytes_)) /
+         std::max(busy_seconds_, kMinBusySeconds);
 }
 
-bool BuilderBalancer::should_offer(size_t waiting_bytes) const {
-  return !is_offering_ && get_rate() != 0 &&
-         static_cast<double>(waiting_bytes) >= kMinWaitingSeconds * get_rate();
-}
-
-void BuilderBalancer::offer_tablet(const Tablet& tablet, size_t size_bytes, Task on_accepted) {
+void BuilderBalancer::offer_tablet(const Tablet& tablet, size_t size_bytes, size_t waiting_bytes,
+                                   Task on_accepted) {
   std::vector<Member> members = tablet.get_replica().get_status().configuration.members;
   std::erase_if(members, [this](const Member& member) {
     return !member.is_voter || member.server_id == server_id_;
@@ -72,6 +72,7 @@ void BuilderBalancer::offer_tablet(const Tablet& tablet, size_t size_bytes, Task
   offer.set_tablet_id(tablet.get_tablet_id().value);
   offer.set_size_bytes(size_bytes);
   offer.set_backlog_bytes(backlog_bytes_);
+  offer.set_waiting_bytes(waiting_bytes);
   offer.set_bytes_per_second(get_rate());
   is_offering_ = true;
   rpc_client_.send_call(
@@ -95,7 +96,11 @@ Result<void> BuilderBalancer::accept_offer(const pb::OfferBuildsRequest& offer) 
   const double drain_seconds = static_cast<double>(backlog_bytes_ + offer.size_bytes()) / rate;
   const double sender_seconds =
       static_cast<double>(offer.backlog_bytes()) / offer.bytes_per_second();
-  if (now < next_acceptance_time_ || !(drain_seconds < kMaxDrainTimeRatio * sender_seconds)) {
+  const bool is_worth_moving =
+      static_cast<double>(offer.waiting_bytes()) >= kMinWaitingSeconds * offer.bytes_per_second() ||
+      rate >= kMinRateRatio * offer.bytes_per_second();
+  if (now < next_acceptance_time_ || !is_worth_moving ||
+      !(drain_seconds < kMaxDrainTimeRatio * sender_seconds)) {
     return make_error(ErrorCode::kResourceExhausted, "the builder is busy: drain_seconds={:.1f}",
                       drain_seconds);
   }

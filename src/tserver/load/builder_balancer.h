@@ -27,10 +27,12 @@ class BuilderBalancer {
   void record_busy_time(Duration duration, size_t running_bytes);
   void record_built_bytes(size_t size_bytes) { built_bytes_ += static_cast<double>(size_bytes); }
 
-  /// True if no offer is pending, and if building `waiting_bytes` takes long enough for one.
-  bool should_offer(size_t waiting_bytes) const;
-  /// `size_bytes` of the backlog would move. `on_accepted` runs once find_builder has a result.
-  void offer_tablet(const Tablet& tablet, size_t size_bytes, Task on_accepted);
+  /// False while an offer is pending, or the rate is unknown.
+  bool can_offer() const { return !is_offering_ && get_rate() != 0; }
+  /// Of the backlog, `waiting_bytes` wait for a job, and `size_bytes` would move. `on_accepted`
+  /// runs once find_builder has a result.
+  void offer_tablet(const Tablet& tablet, size_t size_bytes, size_t waiting_bytes,
+                    Task on_accepted);
   /// Returns the member that has recently accepted the tablet, if there is one.
   std::optional<Address> find_builder(const Tablet& tablet) const;
 

@@ -318,10 +318,7 @@ void LoadService::check_peers(MonotonicTime now) {
 
 void LoadService::offer_waiting_tablet() {
   // The builds that wait for members or merges are not in ready_tablets_.
-  if (ready_tablets_.empty() ||
-      !balancer_.should_offer(held_bytes_ - open_bytes_ - running_held_bytes_)) {
-    return;
-  }
+  if (ready_tablets_.empty() || !balancer_.can_offer()) return;
   const TabletId tablet_id =
       ready_tablets_[environment_.get_random().draw_below(ready_tablets_.size())];
   const auto state = tablets_.find(tablet_id);
@@ -329,9 +326,11 @@ void LoadService::offer_waiting_tablet() {
   if (state == tablets_.end() || state->second.builds.empty() || tablet == nullptr) return;
   size_t size_bytes = 0;
   for (const LoadBuild& build : state->second.builds) size_bytes += build.held_bytes;
-  balancer_.offer_tablet(*tablet, size_bytes, [this, tablet_id] {
-    if (tablets_.contains(tablet_id)) fail_builds(tablet_id, make_redirect_error());
-  });
+  balancer_.offer_tablet(*tablet, size_bytes, held_bytes_ - open_bytes_ - running_held_bytes_,
+                         [this, tablet_id] {
+                           if (tablets_.contains(tablet_id))
+                             fail_builds(tablet_id, make_redirect_error());
+                         });
 }
 
 void LoadService::seal_build(TabletId tablet_id, LoadBuild& build) {
