@@ -16,10 +16,6 @@
 
 namespace nyala {
 
-/// The largest transaction. Transaction::add_writes rejects more with kLimitExceeded.
-inline constexpr uint64_t kMaxTransactionRowCount = 200'000'000;
-inline constexpr uint64_t kMaxTransactionBytes = uint64_t{64} << 30;
-
 /// The most rows for CommitOptions::reports_row_outcomes.
 inline constexpr uint64_t kMaxReportedRowCount = 10'000'000;
 
@@ -134,7 +130,7 @@ class Transaction {
   /// changing it: its outcome is kSkipped, kNotFound or, with `unchanged_since`, kConflict.
   /// Rows that can only have allowed outcomes are never checked, and do not conflict with each
   /// other. Nor do increments, while no order of them can overflow. Errors leave the transaction
-  /// unchanged: those of WriteSession::submit_write, and kLimitExceeded.
+  /// unchanged: those of WriteSession::submit_write.
   virtual Result<void> add_writes(const TableHandle& table, const WriteBatch& batch,
                                   OutcomeSet allowed_outcomes = kSuccessfulOutcomes) = 0;
   /// Makes the commit close the tablets that `table` lists, as a truncation does: from the commit

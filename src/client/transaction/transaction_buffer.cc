@@ -193,15 +193,6 @@ Result<void> TransactionBuffer::add_writes(const TableHandle& table, const Write
   RETURN_IF_ERROR(encoder_.encode_batches({prepared.empty() ? &batch : prepared.data(), 1},
                                           max_chunk_bytes, submission));
   const uint64_t row_count = row_count_ + batch.rows.row_count;
-  const uint64_t size_bytes = total_bytes_ + submission.operations.get_size();
-  // A gateway applies the limit to its own buffer, except in the restore of a dump.
-  const bool is_gateway = context_.options.get_gateway_generation != nullptr;
-  if (!is_gateway && (row_count > kMaxTransactionRowCount || size_bytes > kMaxTransactionBytes)) {
-    return make_error(ErrorCode::kLimitExceeded,
-                      "the transaction is too large: row_count={} size_bytes={} max_row_count={} "
-                      "max_bytes={}. Divide it, or write without atomicity",
-                      row_count, size_bytes, kMaxTransactionRowCount, kMaxTransactionBytes);
-  }
   const bool may_commute =
       context_.environment.get_version_gate().is_feature_enabled(kCommutingIncrementsFeature);
   for (const PendingWrite& write : submission.writes) {

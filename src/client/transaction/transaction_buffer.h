@@ -79,6 +79,7 @@ class TransactionBuffer {
   /// Returns the ParticipantList of the first `count` tablets.
   SharedBytes encode_participants(size_t count) const;
 
+  size_t get_tablet_count() const { return tablets_.size(); }
   uint64_t get_row_count() const { return row_count_; }
   size_t get_buffered_bytes() const { return buffered_bytes_; }
   bool has_mark_request() const { return has_mark_request_; }

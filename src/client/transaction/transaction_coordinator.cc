@@ -32,6 +32,9 @@ constexpr size_t kRoundCountFactor = 8;
 constexpr Duration kGraceDuration = 1s;
 /// The least time between two renewals of staged chunks, and the timeout of each.
 constexpr Duration kStagingRenewalInterval = 5s;
+/// The buffer has ClientOptions::max_transaction_buffer_bytes for each of so many tablets.
+constexpr size_t kTabletsPerBuffer = 256;
+constexpr size_t kMaxBufferFactor = 16;
 constexpr size_t kMaxStagingRoundBytes = 32 << 20;
 /// From this many rows on, slow expressions can make a dry run last seconds.
 constexpr size_t kMinLongDryRunRowCount = 10'000;
@@ -69,7 +72,10 @@ Result<void> TransactionCoordinator::add_writes(const TableHandle& table, const 
 }
 
 bool TransactionCoordinator::needs_staging() const {
-  return buffer_.get_buffered_bytes() >= context_.options.max_transaction_buffer_bytes;
+  // Each replica keeps the location of every chunk in memory, so chunks must not become tiny.
+  const size_t factor =
+      std::clamp<size_t>(buffer_.get_tablet_count() / kTabletsPerBuffer, 1, kMaxBufferFactor);
+  return buffer_.get_buffered_bytes() / factor >= context_.options.max_transaction_buffer_bytes;
 }
 
 void TransactionCoordinator::clear_writes() {

@@ -148,9 +148,9 @@ void define_commit_settings() {
       "nyala.dump_tombstones", "If off, pg_dump omits the versions of deleted rows.", nullptr,
       &settings.dumps_tombstones, true, PGC_USERSET, 0, nullptr, nullptr, nullptr);
   DefineCustomIntVariable("nyala.max_transaction_rows",
-                          "The greatest number of rows that a transaction writes and checks.",
-                          nullptr, &settings.max_transaction_rows, kMaxTransactionRowCount, 1,
-                          kMaxTransactionRowCount, PGC_USERSET, 0, nullptr, nullptr, nullptr);
+                          "The greatest number of rows that a transaction writes and checks, or 0.",
+                          nullptr, &settings.max_transaction_rows, 0, 0, INT_MAX, PGC_USERSET, 0,
+                          nullptr, nullptr, nullptr);
 }
 
 const char* format_number(uint64_t value) { return psprintf(UINT64_FORMAT, value); }

@@ -47,7 +47,9 @@ bool is_atomic_commit_enabled() {
   return is_atomic_commit || get_transaction_context().requires_atomic_commit;
 }
 
-bool has_transaction_size_limit() { return !is_restoring_dump(); }
+bool has_transaction_size_limit() {
+  return get_max_transaction_rows() != 0 && !is_restoring_dump();
+}
 
 uint64_t get_max_transaction_rows() { return get_settings().max_transaction_rows; }
 

@@ -20,7 +20,8 @@ Duration get_max_timeout_extension();
 /// it.
 Error explain_commit_timeout(Error error);
 bool is_atomic_commit_enabled();
-/// False in the restore of a dump, which cannot divide a table, and may have dropped the old one.
+/// False unless nyala.max_transaction_rows is set. Also false in the restore of a dump, which
+/// cannot divide a table, and may have dropped the old one.
 bool has_transaction_size_limit();
 uint64_t get_max_transaction_rows();
 

@@ -123,16 +123,9 @@ Result<InputFile> open_partitioned_file(const std::string& path, const ImportOpt
   return file;
 }
 
-bool fits_transaction(InputSize size) {
-  return size.row_count <= kMaxTransactionRowCount && size.size_bytes <= kMaxTransactionBytes;
-}
-
-Result<void> check_atomic_size(const ImportOptions& options, InputSize size) {
-  if (options.is_atomic != true || fits_transaction(size)) return {};
-  return make_error(ErrorCode::kLimitExceeded,
-                    "an atomic import holds at most {} rows and {} bytes. Import into a new table "
-                    "without --atomic and then rename it, or divide the input",
-                    kMaxTransactionRowCount, kMaxTransactionBytes);
+/// A larger import is faster without a transaction, and can be resumed.
+bool is_atomic_by_default(InputSize size) {
+  return size.row_count <= 200'000'000 && size.size_bytes <= uint64_t{32} << 30;
 }
 
 /// Adds the size of `file` to that of `plan`, and its keys to `key_hashes`.
@@ -157,7 +150,7 @@ Result<void> validate_file(const InputFile& file, const FileConverter& converter
     plan.size.row_count += block.size.row_count;
     plan.size.size_bytes += block.size.size_bytes;
     for (const KeyHash& hash : block.key_hashes) RETURN_IF_ERROR(key_hashes.add_hash(hash));
-    return check_atomic_size(options, plan.size);
+    return {};
   };
   RETURN_IF_ERROR(process_file(file, "Checking " + file.path, observer, validate_batch, add_block));
   if (null_row_count > 0 && !options.csv.is_empty_row_null) {
@@ -217,13 +210,10 @@ Result<ImportPlan> prepare_import(BlockingClient& client, const ImportOptions& o
     key_names = options.key_names;
   }
 
-  InputSize declared_size;
   ASSIGN_OR_RETURN(const auto paths, expand_directories(options.paths));
   for (const std::string& path : paths) {
     Result<InputFile> file = open_partitioned_file(path, options, plan.table, csv_target, observer);
     if (!file) return add_context(file.error(), path);
-    declared_size.row_count += file->row_count;
-    RETURN_IF_ERROR(check_atomic_size(options, declared_size));
     if (has_contents(*file)) plan.files.push_back(*std::move(file));
   }
   ASSIGN_OR_RETURN(plan.schema,
@@ -422,9 +412,7 @@ Result<ImportSummary> import_files(BlockingClient& client, const ImportOptions& 
     summary.created_schema = remove_hidden_key(plan->schema);
   }
   const bool is_keyless = has_hidden_key(plan->schema);
-  // A transaction counts the encoded rows, which can be larger than their columns.
-  const bool is_atomic = options.is_atomic.value_or(
-      is_keyless && fits_transaction({plan->size.row_count, 2 * plan->size.size_bytes}));
+  const bool is_atomic = options.is_atomic.value_or(is_keyless && is_atomic_by_default(plan->size));
   const auto recorded = record_import(client, *plan, is_atomic, options.is_appending, observer);
   if (!recorded)
     return make_error(recorded.error().code, "{}\nNothing was imported.", recorded.error().message);

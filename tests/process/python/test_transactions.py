@@ -7,7 +7,7 @@ import nyala
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from process.interchange.table_helpers import assert_rejected, create_table, read_rows
+from process.interchange.table_helpers import create_table, read_rows
 
 
 @pytest.fixture
@@ -117,15 +117,3 @@ def test_an_atomic_import_is_visible_whole_or_not_at_all(cluster, connection, na
         assert "Imported 1000001 rows" in command.result().stdout
     assert connection.execute(query).fetchone() == (1_000_000, 1_000_001)
     assert states <= {(0, None), (1_000_000, 1_000_001)}
-
-
-def test_an_atomic_import_beyond_the_limit_is_rejected(cluster, connection, names, tmp_path):
-    path = tmp_path / "rows.parquet"
-    rows = pa.table({"id": pa.repeat(pa.scalar(1, pa.int32()), 10_000_001)})
-    with pq.ParquetWriter(path, rows.schema) as writer:
-        writer.write_table(rows)
-    arguments = ["import", "--atomic", names[0], *[path] * 20]
-    assert_rejected(
-        cluster, arguments, "200000000 rows", "without --atomic", "Nothing was imported"
-    )
-    assert read_rows(connection, names[0]) == []

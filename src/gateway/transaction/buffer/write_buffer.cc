@@ -50,13 +50,12 @@ uint32_t measure_batch(const WriteBatch& batch) {
 }
 
 [[noreturn]] void throw_size_limit_error() {
-  throw SqlError{
-      .sqlstate = ERRCODE_PROGRAM_LIMIT_EXCEEDED,
-      .message = fmt::format("transaction exceeds nyala.max_transaction_rows ({}) or {} GiB",
-                             get_max_transaction_rows(), kMaxTransactionBytes >> 30),
-      .hint =
-          "Split it into several transactions, or give up atomicity with "
-          "SET nyala.atomic_commit = off."};
+  throw SqlError{.sqlstate = ERRCODE_PROGRAM_LIMIT_EXCEEDED,
+                 .message = fmt::format("transaction exceeds nyala.max_transaction_rows ({})",
+                                        get_max_transaction_rows()),
+                 .hint =
+                     "Split it into several transactions, or give up atomicity with "
+                     "SET nyala.atomic_commit = off."};
 }
 
 }  // namespace
@@ -64,8 +63,7 @@ uint32_t measure_batch(const WriteBatch& batch) {
 bool WriteBuffer::has_capacity(const WriteBatch& batch) const {
   return !is_atomic_commit_enabled() || !has_transaction_size_limit() ||
          batch.spec.mark.action >= MarkAction::kMarkExistence ||
-         (row_count_ + batch.rows.row_count <= get_max_transaction_rows() &&
-          size_bytes_ + measure_batch(batch) <= kMaxTransactionBytes);
+         row_count_ + batch.rows.row_count <= get_max_transaction_rows();
 }
 
 WriteChunk WriteBuffer::store_batch(Oid relation_id, WriteBatch batch) {
