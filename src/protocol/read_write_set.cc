@@ -40,9 +40,6 @@ void StagedSummary::add_groups(std::string_view groups) {
         has_unequal_releases |= release && *release != spec.mark;
         release = spec.mark;
       }
-      row_count += operations.get_remaining_row_count();
-      has_upserts |= spec.kind == OperationKind::kUpsert;
-      has_updates_or_deletions |= spec.kind > OperationKind::kUpsert;
       checks_locks |= spec.checks_locks;
       max_compared_time = std::max({max_compared_time, spec.unchanged_since, spec.inserted_by});
       while (operations.advance_row()) keys.add_key(operations.get_key());

@@ -31,9 +31,6 @@ struct StagedSummary {
   void add_groups(std::string_view groups);
 
   KeyInterval keys;
-  uint64_t row_count = 0;
-  bool has_upserts = false;
-  bool has_updates_or_deletions = false;
   /// The first request with MarkAction::kCheck, and the last with kRelease or kRemove.
   std::optional<MarkRequest> first_check;
   std::optional<MarkRequest> release;

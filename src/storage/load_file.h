@@ -23,7 +23,6 @@ class LoadFileWriter {
   /// synced, which its directory is not. Errors: those of FlushJob::run_flush, and kConflict if
   /// there is no row, if an outcome would not be kInserted, or if a row is above kMaxRowBytes / 2.
   virtual Result<bool> run_step() = 0;
-  virtual size_t get_row_count() const = 0;
 };
 
 }  // namespace nyala

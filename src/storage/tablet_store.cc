@@ -123,10 +123,6 @@ class Store final : public TabletStore {
     return load_file_applier_.apply_file(timestamp, path, is_continued);
   }
 
-  Result<bool> try_attach_load_file(Timestamp timestamp, const std::string& path) override {
-    return load_file_applier_.try_attach_file(timestamp, path);
-  }
-
   Result<bool> check_load_file(const std::string& path) override {
     return load_file_applier_.check_file(path);
   }

@@ -317,9 +317,6 @@ class TabletStore : public VersionedRows {
   /// between those. Requires the file's schema. Blocks. See apply_operations for the rest.
   virtual Result<LoadFileOutcome> apply_load_file(Timestamp timestamp, const std::string& path,
                                                   bool is_continued) = 0;
-  /// The same if it can link the file. Otherwise, and if it cannot read the file's metadata, it
-  /// returns false and changes nothing, which can differ between replicas.
-  virtual Result<bool> try_attach_load_file(Timestamp timestamp, const std::string& path) = 0;
   /// Starts a dry run of writes at `timestamp`. The evaluator may outlive the store.
   virtual std::unique_ptr<OperationEvaluator> create_evaluator(Timestamp timestamp) = 0;
   /// Adds, drops and renames columns, matched by ID. Snapshots that are opened later use `schema`

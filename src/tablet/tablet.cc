@@ -463,12 +463,9 @@ void Tablet::submit_queued_entries() {
           finish_work();
         });
   }
-  // A leader's small writes and reads wait for each slice of long work. A follower that falls
-  // behind in a dry run would apply nothing during the rest of it.
+  // The tablet's small writes and reads wait for each slice of long work.
   const bool is_bulk =
-      has_long_work_ ? summary_.background_work && !summary_.background_work->is_dry_run &&
-                           !replica_->is_leader() && summary_.applied_index >= expedited_index_
-                     : has_bulk_entry && entries.front().index > expedited_index_;
+      has_bulk_entry && !has_long_work_ && entries.front().index > expedited_index_;
   submit_work(
       is_bulk ? TaskPriority::kLongScan : TaskPriority::kWrite,
       [this, entries = std::move(entries)] mutable -> Result<AppliedBatch> {

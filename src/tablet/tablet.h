@@ -98,8 +98,6 @@ class Tablet final : public StateMachine {
   /// and with null if the tablet stops first. It must not call this tablet's other methods.
   void observe_summary(std::weak_ptr<void> token,
                        std::move_only_function<bool(const StateSummary*)> observer);
-  /// Calls those observers although the summary has not changed.
-  void repeat_summary() { notify_observers(&summary_); }
   /// Calls `inspect` now or when the running apply has finished, unless the tablet stops first.
   /// Replaces a pending call.
   void inspect_transactions(std::move_only_function<void(const TransactionTable&)> inspect);

@@ -12,7 +12,6 @@
 #include "tserver/activity_reporter.h"
 #include "tserver/exchange/exchange_service.h"
 #include "tserver/load/load_service.h"
-#include "tserver/load/staged_file_builder.h"
 #include "tserver/maintenance/producer_transfer.h"
 #include "tserver/maintenance/scrubber.h"
 #include "tserver/read/open_scans.h"
@@ -116,7 +115,6 @@ class TabletServer final : public Server, public TabletService {
                  },
              .request_split = [this] { return scheduler_.request_split(); },
              .submit_bulk_apply = std::bind_front(&TabletServer::submit_bulk_apply, this)}),
-        staged_file_builder_(environment, registry_, *storage_, load_limits_),
         scheduler_(environment, *storage_, registry_, metrics_, options.maintenance),
         scrubber_(environment, registry_, metrics_, options.maintenance.scrub_interval) {
     environment.get_network().limit_memory(budget_.get_network_limits());
@@ -320,7 +318,6 @@ class TabletServer final : public Server, public TabletService {
 
   void handle_unresolved_state(Tablet& tablet) {
     resolver_->watch_tablet(tablet);
-    staged_file_builder_.observe_tablet(tablet);
     if (tablet.get_summary().split) splitter_->handle_split(tablet.get_tablet_id());
   }
 
@@ -374,8 +371,7 @@ class TabletServer final : public Server, public TabletService {
                             .scan_cache_bytes = scan_cache_ ? scan_cache_->get_size_bytes() : 0,
                             .socket_bytes = network.total_bytes,
                             .throttled_write_bytes = write_service_->get_throttled_bytes() +
-                                                     load_service_->get_memory_bytes() +
-                                                     staged_file_builder_.get_memory_bytes()};
+                                                     load_service_->get_memory_bytes()};
     if (read_resident_bytes_) {
       budget_.observe_heap_bytes(read_heap_bytes_(), usage,
                                  environment_.get_loop().get_monotonic_time());
@@ -468,7 +464,6 @@ class TabletServer final : public Server, public TabletService {
   const std::unique_ptr<StorageContext> storage_;
   const std::unique_ptr<ClusteredCopies> clustered_copies_;
   TabletRegistry registry_;
-  StagedFileBuilder staged_file_builder_;
   MaintenanceScheduler scheduler_;
   Scrubber scrubber_;
   /// Null before start_service.

@@ -88,10 +88,6 @@ void Loader::start_load() {
   load_index_ = state_.loads.size();
   state_.loads.emplace_back();
   remaining_batch_count_ = 1 + random.draw_below(12);
-  if (random.draw_bool(0.3)) {
-    transaction_ = process_.client.create_transaction();
-    return continue_transaction();
-  }
   sender_.emplace(context_, state_.table, context_.writes.create_session({}),
                   draw_element<size_t>(random, {500, 1 << 20}));
   schedule_step();
@@ -105,8 +101,7 @@ void Loader::schedule_step() {
       return finish_load();
     }
     if (remaining_batch_count_ != 0 && sender_->has_capacity() && sender_->update_routes()) {
-      const WriteBatch batch = draw_batch();
-      check_ok(sender_->add_rows(EncodedBatch(batch, batch.spec)));
+      add_rows();
       if (--remaining_batch_count_ == 0) sender_->flush_rows();
     }
     schedule_step();
@@ -114,7 +109,7 @@ void Loader::schedule_step() {
 }
 
 // Most batches have new keys. The others delete or increment earlier ones, which no file can do.
-WriteBatch Loader::draw_batch() {
+void Loader::add_rows() {
   Random& random = process_.get_random();
   std::vector<LoadedTable::Row>& rows = state_.loads[load_index_].rows;
   const bool has_new_keys = rows.empty() || random.draw_bool(0.9);
@@ -133,44 +128,18 @@ WriteBatch Loader::draw_batch() {
     rows[number].final_count = is_deletion ? 0 : rows[number].final_count + 1;
     rows[number].increment_count += is_deletion ? 0 : 1;
   }
-  return batch;
-}
-
-void Loader::continue_transaction() {
-  const auto report_error = [this](const Error& error) { record_result(error, false); };
-  if (remaining_batch_count_-- == 0) {
-    transaction_->commit_writes({}, [=, this](const Result<CommitResult>& result) {
-      const bool is_interrupted = !result && result.error().code == ErrorCode::kOutcomeUnknown &&
-                                  process_.workload.has_faults();
-      if (!result && !is_interrupted) return report_error(result.error());
-      record_result(std::nullopt, result && !result->rejected_row);
-    });
-  } else if (const Result<void> added = transaction_->add_writes(state_.table, draw_batch());
-             added) {
-    transaction_->stage_writes([=, this](const Result<void>& staged) {
-      if (!staged) return report_error(staged.error());
-      process_.schedule_task(20ms, [this] { continue_transaction(); });
-    });
-  } else {
-    report_error(added.error());
-  }
+  check_ok(sender_->add_rows(EncodedBatch(batch, batch.spec)));
 }
 
 void Loader::finish_load() {
-  const std::optional<Error> failure = sender_->get_failure();
-  const bool is_acknowledged = remaining_batch_count_ == 0 && sender_->is_idle();
-  sender_.reset();
-  record_result(failure, is_acknowledged);
-}
-
-void Loader::record_result(const std::optional<Error>& failure, bool is_acknowledged) {
   Workload& workload = process_.workload;
-  if (failure) {
+  if (const std::optional<Error>& failure = sender_->get_failure()) {
     workload.check_error("load", *failure);
-  } else if (is_acknowledged) {
+  } else if (remaining_batch_count_ == 0 && sender_->is_idle()) {
     state_.acknowledged_indexes.push_back(load_index_);
     ++workload.statistics["load.acknowledged"];
   }
+  sender_.reset();
   if (workload.is_stopped) return;
   read_loaded_rows(
       process_,

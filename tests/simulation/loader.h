@@ -1,5 +1,5 @@
-// Runs bulk loads and large transactions, which mostly become attached files, and checks their
-// rows. Each row increments its key, so that a write which applies twice is visible.
+// Runs bulk loads, which mostly become attached files, and checks their rows. Each row increments
+// its key, so that a write which applies twice is visible.
 #pragma once
 
 #include "client/context.h"
@@ -20,17 +20,13 @@ class Loader {
  private:
   void start_load();
   void schedule_step();
-  WriteBatch draw_batch();
+  void add_rows();
   void finish_load();
-  /// Stages a batch of an atomic load, or commits it.
-  void continue_transaction();
-  void record_result(const std::optional<Error>& failure, bool is_acknowledged);
 
   ClientProcess& process_;
   LoadedTable& state_;
   client_internal::Context context_;
   std::optional<client_internal::BulkSender> sender_;
-  std::unique_ptr<Transaction> transaction_;
   /// Of the running load: its index in LoadedTable::loads, and the batches that it has yet to add.
   size_t load_index_ = 0;
   size_t remaining_batch_count_ = 0;

@@ -32,13 +32,17 @@ constexpr Duration kOperatorDelay = 30s;
 constexpr Duration kOperationTimeout = 1min;
 
 /// Read from the processes that run at the end, so their totals are lower bounds.
-constexpr std::array kReportedMetrics = {
-    "nyala_copy_sent_bytes_total",           "nyala_raft_elections_won_total",
-    "nyala_storage_flushes_total",           "nyala_storage_merges_total",
-    "nyala_storage_page_loads_total",        "nyala_scan_cache_hit_rows_total",
-    "nyala_scan_cache_corrected_rows_total", "nyala_disk_moves_total",
-    "nyala_load_attached_rows_total",        "nyala_load_staged_rows_total",
-    "nyala_load_returned_rows_total",        "nyala_clustered_scans_total"};
+constexpr std::array kReportedMetrics = {"nyala_copy_sent_bytes_total",
+                                         "nyala_raft_elections_won_total",
+                                         "nyala_storage_flushes_total",
+                                         "nyala_storage_merges_total",
+                                         "nyala_storage_page_loads_total",
+                                         "nyala_scan_cache_hit_rows_total",
+                                         "nyala_scan_cache_corrected_rows_total",
+                                         "nyala_disk_moves_total",
+                                         "nyala_load_attached_rows_total",
+                                         "nyala_load_returned_rows_total",
+                                         "nyala_clustered_scans_total"};
 
 /// Redirects the default logger for its lifetime.
 class LogRedirection {

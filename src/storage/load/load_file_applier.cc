@@ -225,7 +225,7 @@ Result<LoadFileOutcome> LoadFileApplier::apply_file(Timestamp timestamp, const s
   ASSIGN_OR_RETURN(const LoadFileReader reader,
                    LoadFileReader::open_reader(state_.context, state_.get_writer_layout(), path));
   if (!is_continued) {
-    ASSIGN_OR_RETURN(const auto outcome, attach_file(timestamp, reader));
+    ASSIGN_OR_RETURN(const auto outcome, try_attach_file(timestamp, reader));
     if (outcome) return *outcome;
     position_ = {};
   }
@@ -233,16 +233,8 @@ Result<LoadFileOutcome> LoadFileApplier::apply_file(Timestamp timestamp, const s
   return is_done ? LoadFileOutcome::kApplied : LoadFileOutcome::kPartlyApplied;
 }
 
-Result<bool> LoadFileApplier::try_attach_file(Timestamp timestamp, const std::string& path) {
-  const Result<LoadFileReader> reader =
-      LoadFileReader::open_reader(state_.context, state_.get_writer_layout(), path);
-  if (!reader) return false;
-  ASSIGN_OR_RETURN(const auto outcome, attach_file(timestamp, *reader));
-  return outcome == LoadFileOutcome::kApplied;
-}
-
-Result<std::optional<LoadFileOutcome>> LoadFileApplier::attach_file(Timestamp timestamp,
-                                                                    const LoadFileReader& reader) {
+Result<std::optional<LoadFileOutcome>> LoadFileApplier::try_attach_file(
+    Timestamp timestamp, const LoadFileReader& reader) {
   const StoreLock writer_lock(state_.writer_mutex);
   StoreLock lock(state_.mutex);
   if (state_.failure != nullptr) return std::unexpected(*state_.failure);

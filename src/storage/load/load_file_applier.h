@@ -1,4 +1,4 @@
-// Implements TabletStore::check_load_file, apply_load_file and try_attach_load_file.
+// Implements TabletStore::check_load_file and apply_load_file.
 #pragma once
 
 #include <optional>
@@ -16,7 +16,6 @@ class LoadFileApplier {
   Result<bool> check_file(const std::string& path);
   Result<LoadFileOutcome> apply_file(Timestamp timestamp, const std::string& path,
                                      bool is_continued);
-  Result<bool> try_attach_file(Timestamp timestamp, const std::string& path);
 
  private:
   /// The first row that insert_rows has not applied.
@@ -30,8 +29,8 @@ class LoadFileApplier {
   RowsetList list_unchecked_rowsets(const std::string& path) const
       ABSL_EXCLUSIVE_LOCKS_REQUIRED(state_.mutex);
   /// Returns nothing if the rows must be inserted one by one.
-  Result<std::optional<LoadFileOutcome>> attach_file(Timestamp timestamp,
-                                                     const LoadFileReader& reader);
+  Result<std::optional<LoadFileOutcome>> try_attach_file(Timestamp timestamp,
+                                                         const LoadFileReader& reader);
   /// Returns false if the slice ends first.
   Result<bool> insert_rows(Timestamp timestamp, const LoadFileReader& reader);
 

@@ -61,8 +61,6 @@ class Writer final : public LoadFileWriter {
     return false;
   }
 
-  size_t get_row_count() const override { return rows_.size(); }
-
  private:
   void sort_rows() {
     // The rows are mostly in order already, which a merge sort takes advantage of.

@@ -27,10 +27,6 @@ std::string LoadFileId::get_name() const {
   return fmt::format("{}{}-{:016x}", kNamePrefix, expiry.value, nonce);
 }
 
-std::string LoadFiles::get_temporary_path(LoadFileId id) const {
-  return get_path(id).append(kTemporarySuffix);
-}
-
 Result<void> LoadFiles::prepare_file(uint64_t size_bytes) {
   may_have_files_ = true;
   // A tablet that was created on a full disk has no directory until its first flush.
@@ -43,7 +39,7 @@ Result<void> LoadFiles::prepare_file(uint64_t size_bytes) {
 
 Result<void> LoadFiles::write_chunk(LoadFileId id, uint64_t offset, std::string_view bytes) {
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
-                   file_system_.open_file(get_temporary_path(id),
+                   file_system_.open_file(get_path(id).append(kTemporarySuffix),
                                           offset == 0 ? OpenMode::kCreate : OpenMode::kReadWrite));
   RETURN_IF_ERROR(file->write_bytes(offset, bytes));
   if ((offset + bytes.size()) / kSyncIntervalBytes == offset / kSyncIntervalBytes) return {};
@@ -51,7 +47,7 @@ Result<void> LoadFiles::write_chunk(LoadFileId id, uint64_t offset, std::string_
 }
 
 Result<void> LoadFiles::commit_copy(LoadFileId id, uint64_t hash) {
-  const std::string temporary_path = get_temporary_path(id);
+  const std::string temporary_path = get_path(id).append(kTemporarySuffix);
   ASSIGN_OR_RETURN(const std::shared_ptr<File> file,
                    file_system_.open_file(temporary_path, OpenMode::kReadWrite));
   RETURN_IF_ERROR(file->sync_data());
@@ -106,7 +102,7 @@ Result<std::vector<CheckpointFile>> LoadFiles::open_files() const {
 }
 
 Result<void> LoadFiles::remove_file(LoadFileId id) {
-  RETURN_IF_ERROR(file_system_.remove_path(get_temporary_path(id)));
+  RETURN_IF_ERROR(file_system_.remove_path(get_path(id).append(kTemporarySuffix)));
   return file_system_.remove_path(get_path(id));
 }
 

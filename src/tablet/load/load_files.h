@@ -28,8 +28,6 @@ class LoadFiles {
       : file_system_(file_system), directory_(std::move(directory)) {}
 
   std::string get_path(LoadFileId id) const { return directory_ + "/" + id.get_name(); }
-  /// No checkpoint has the file at this path, and recover_files removes it.
-  std::string get_temporary_path(LoadFileId id) const;
 
   /// Call it before a file is created. Returns kDiskFull unless `size_bytes` leave a margin.
   Result<void> prepare_file(uint64_t size_bytes);

@@ -1,8 +1,6 @@
 // The part of TransactionTable that checks and executes staged chunks between log entries.
 #include "tablet/transaction/transaction_table.h"
 
-#include "tablet/load/staged_files.h"
-
 namespace nyala {
 
 std::optional<RunningWork> TransactionTable::find_background_work() const {
@@ -17,13 +15,6 @@ std::optional<RunningWork> TransactionTable::find_background_work() const {
     return std::nullopt;
   }
   return RunningWork{.transaction_id = early_dry_run_->id, .is_dry_run = true};
-}
-
-bool TransactionTable::must_delay_prepare(ClientId coordinator_id) const {
-  const auto staged = staged_bodies_.find(coordinator_id);
-  if (staged == staged_bodies_.end()) return false;
-  const StagedFiles* files = staged->second.files.get();
-  return find_background_work() || (files != nullptr && files->is_incomplete());
 }
 
 Result<size_t> TransactionTable::run_background_work(const ExecutionContext& context,
@@ -55,12 +46,6 @@ Result<size_t> TransactionTable::apply_backlog(const ExecutionContext& context,
   if (Work* commit = backlog_->find_commit()) {
     TransactionRecord& record = records_.at(commit->id.coordinator_id);
     while (!commit->body.is_executed() && !context.discards_writes) {
-      // A chunk that execute_chunk has loaded can no longer be attached.
-      if (commit->body.sorted_chunk == nullptr && context.has_task_ended()) return executed_bytes;
-      ASSIGN_OR_RETURN(
-          const bool is_attached,
-          commit->body.try_attach_chunks(context, backlog_->get_commit_time(), record.reply));
-      if (is_attached) continue;
       const size_t chunk_bytes = commit->body.get_next_chunk_bytes();
       ASSIGN_OR_RETURN(const bool is_done, commit->body.execute_chunk(
                                                context, backlog_->get_commit_time(), record.reply));

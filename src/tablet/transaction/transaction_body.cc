@@ -7,23 +7,13 @@
 #include "common/check.h"
 #include "tablet/apply/dry_run.h"
 #include "tablet/apply/write_backlog.h"
-#include "tablet/load/staged_files.h"
 #include "tablet/transaction/row_marks.h"
 
 namespace nyala {
 namespace {
 
-/// So many rows take about as long to attach as one to execute.
-constexpr size_t kAttachSpeedup = 64;
-
 TransactionBody::Chunk copy_chunk(const TabletStep& step) {
   return {step.schema_version, copy_bytes(step.operations)};
-}
-
-void count_outcome(TransactionReply& reply, RowOutcome outcome, uint64_t row_count) {
-  const auto index = static_cast<size_t>(outcome);
-  if (index >= reply.outcome_counts.size()) reply.outcome_counts.resize(index + 1);
-  reply.outcome_counts[index] += row_count;
 }
 
 TransactionBody::Chunk make_discarded_chunk(uint32_t schema_version, size_t size_bytes) {
@@ -83,10 +73,7 @@ bool TransactionBody::stage_chunk(const ExecutionContext& context, LogIndex inde
     return false;
   }
   has_checked_rows |= has_checked_group(step.operations.get_view());
-  if (staged_chunk_count++ == 0) {
-    summary = std::make_shared<StagedSummary>();
-    files = std::make_shared<StagedFiles>();
-  }
+  if (staged_chunk_count++ == 0) summary = std::make_shared<StagedSummary>();
   if (summary != nullptr) summary->add_groups(step.operations.get_view());
   return true;
 }
@@ -143,29 +130,6 @@ Result<SharedBytes> TransactionBody::load_groups(const StagingDirectory& staging
   return staging.read_chunk(file, *chunk.location);
 }
 
-Result<bool> TransactionBody::try_attach_chunks(const ExecutionContext& context,
-                                                Timestamp timestamp, TransactionReply& reply) {
-  if (files == nullptr || sorted_chunk != nullptr || !context.may_read_staged_chunks ||
-      is_discarded()) {
-    return false;
-  }
-  const std::optional<StagedFile> staged = files->take_file(next_chunk_index);
-  if (!staged || staged->schema_version != context.schema.version) return false;
-  context.store.observe_slice_time();
-  ASSIGN_OR_RETURN(const bool is_attached,
-                   context.store.try_attach_load_file(timestamp, staged->path));
-  if (!is_attached) return false;
-  context.store.observe_slice_time();
-  context.consume_rows(staged->row_count / kAttachSpeedup);
-  context.last_write_time = std::max(context.last_write_time, timestamp);
-  if (context.early_dry_run != nullptr) context.early_dry_run->dry_run.reset();
-  count_outcome(reply, RowOutcome::kInserted, staged->row_count);
-  if (reports_row_outcomes)
-    reply.outcomes.resize(reply.outcomes.size() + staged->row_count, RowOutcome::kInserted);
-  next_chunk_index = staged->end_chunk_index;
-  return true;
-}
-
 Result<bool> TransactionBody::execute_chunk(const ExecutionContext& context, Timestamp timestamp,
                                             TransactionReply& reply) {
   if (staged_chunk_count != 0 && !context.may_read_staged_chunks) return false;
@@ -187,7 +151,9 @@ Result<bool> TransactionBody::execute_chunk(const ExecutionContext& context, Tim
         const bool is_done,
         apply_to_store(context, timestamp, sorted_chunk->encode_rows(next_row_index), 0, outcomes));
     for (const RowOutcome outcome : outcomes) {
-      count_outcome(reply, outcome, 1);
+      const auto index = static_cast<size_t>(outcome);
+      if (index >= reply.outcome_counts.size()) reply.outcome_counts.resize(index + 1);
+      ++reply.outcome_counts[index];
       if (reports_row_outcomes) {
         if (next_row_index == 0) reply.outcomes.resize(reply.outcomes.size() + row_count, outcome);
         reply.outcomes[reply.outcomes.size() - row_count +

@@ -15,7 +15,6 @@
 namespace nyala {
 
 struct EarlyDryRun;
-class StagedFiles;
 class WriteBacklog;
 
 struct ExecutionContext {
@@ -104,10 +103,6 @@ struct TransactionBody {
   /// Also returns false at the end of a slice.
   Result<bool> execute_chunk(const ExecutionContext& context, Timestamp timestamp,
                              TransactionReply& reply);
-  /// Has the effect of execute_chunk for the next chunks, if one of `files` has their rows and the
-  /// store can attach it. Otherwise it returns false. It never executes the last chunk.
-  Result<bool> try_attach_chunks(const ExecutionContext& context, Timestamp timestamp,
-                                 TransactionReply& reply);
 
   absl::InlinedVector<Chunk, 1> chunks;
   uint32_t staged_chunk_count = 0;
@@ -126,8 +121,6 @@ struct TransactionBody {
   std::shared_ptr<SortedChunk> sorted_chunk;
   /// Of the staged chunks, if this process has staged them all. Not saved.
   std::shared_ptr<StagedSummary> summary;
-  /// Set together with `summary`.
-  std::shared_ptr<StagedFiles> files;
   /// An entry has depended on its vote, so its file must outlast an abort until a flush.
   bool is_needed_by_replay = false;
 };

@@ -581,12 +581,6 @@ Result<bool> TransactionTable::execute_chunk(const ExecutionContext& context,
       backlog_->mark_awaited();
       return false;
     }
-    // Marks need each chunk.
-    if (marks_.is_empty()) {
-      ASSIGN_OR_RETURN(const bool is_attached,
-                       work.body.try_attach_chunks(context, timestamp, record.reply));
-      if (is_attached) return !context.has_task_ended();
-    }
     if (!marks_.is_empty() && work.body.sorted_chunk == nullptr &&
         (work.body.staged_chunk_count == 0 || context.may_read_staged_chunks)) {
       ASSIGN_OR_RETURN(const SharedBytes groups,

@@ -103,8 +103,10 @@ class TransactionTable {
   /// Returns the work that later entries need not wait for: the backlog, or else an early dry run.
   std::optional<RunningWork> find_background_work() const;
   /// True if the prepare of the coordinator would have to wait for that work, and all entries with
-  /// it, or if its commit would execute rows whose files are being built.
-  bool must_delay_prepare(ClientId coordinator_id) const;
+  /// it.
+  bool must_delay_prepare(ClientId coordinator_id) const {
+    return staged_bodies_.contains(coordinator_id) && find_background_work();
+  }
   /// Continues it, and returns the bytes of the staged chunks that it has finished executing.
   /// Requires a `context` without a backlog. Blocks.
   Result<size_t> run_background_work(const ExecutionContext& context,
@@ -152,7 +154,6 @@ class TransactionTable {
   /// The number of commits that other participants may still ask about.
   size_t get_unpurged_count() const { return unpurged_count_; }
   bool has_staged_chunks() const { return !staged_bodies_.empty(); }
-  const std::map<ClientId, TransactionBody>& get_staged_bodies() const { return staged_bodies_; }
   /// The next entry stages a chunk, and its last write failed.
   bool has_unwritten_chunk() const { return has_unwritten_chunk_; }
   bool has_records() const {

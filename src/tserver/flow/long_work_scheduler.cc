@@ -17,11 +17,8 @@ constexpr size_t kDelayMergeBacklog = 24;
 /// The work's own tablet serves nothing meanwhile, so other tablets' backlog must not starve it.
 constexpr Duration kMaxPressureDelay = std::chrono::seconds(8);
 constexpr Duration kMaxMergeDelay = std::chrono::seconds(2);
-/// A follower that has waited this long for its slot no longer yields to leaders.
-constexpr Duration kMaxFollowerDelay = std::chrono::seconds(2);
 /// Work without a slice for this long is stalled.
 constexpr Duration kStallTimeout = std::chrono::seconds(10);
-constexpr Duration kFileStepTimeout = std::chrono::seconds(2);
 
 bool has_work(const Tablet& tablet, const auto& is_match) {
   const StateSummary& summary = tablet.get_summary();
@@ -54,24 +51,13 @@ void LongWorkScheduler::remove_tablet(TabletId tablet_id) {
   environment_.get_loop().defer_task([this] { resume_tablets(); });
 }
 
-TabletId LongWorkScheduler::take_waiting_tablet(TableEntry& table) const {
-  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-  auto next = std::ranges::find_if(table.waiting_ids, [&](TabletId tablet_id) {
-    const TabletEntry& entry = tablets_.at(tablet_id);
-    return entry.tablet->get_replica().is_leader() || now - entry.slice_time > kMaxFollowerDelay;
-  });
-  if (next == table.waiting_ids.end()) next = table.waiting_ids.begin();
-  const TabletId tablet_id = *next;
-  table.waiting_ids.erase(next);
-  return tablet_id;
-}
-
 void LongWorkScheduler::assign_slots() {
   const size_t thread_count = environment_.get_executor().get_thread_count();
   for (TableEntry& table : tables_ | std::views::values) {
     while (!table.waiting_ids.empty() &&
            (table.slot_count == 0 || slot_holder_ids_.size() < thread_count)) {
-      slot_holder_ids_.insert(take_waiting_tablet(table));
+      slot_holder_ids_.insert(table.waiting_ids.front());
+      table.waiting_ids.pop_front();
       ++table.slot_count;
     }
   }
@@ -116,19 +102,8 @@ void LongWorkScheduler::resume_tablets() {
   }
 }
 
-void LongWorkScheduler::record_file_step(ClientId coordinator_id) {
-  const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-  std::erase_if(file_step_times_,
-                [&](const auto& entry) { return now - entry.second >= kFileStepTimeout; });
-  file_step_times_[coordinator_id] = now;
-}
-
 bool LongWorkScheduler::is_advancing(TransactionId id) const {
   const MonotonicTime now = environment_.get_loop().get_monotonic_time();
-  if (const auto step = file_step_times_.find(id.coordinator_id);
-      step != file_step_times_.end() && now - step->second < kFileStepTimeout) {
-    return true;
-  }
   return std::ranges::any_of(tablets_ | std::views::values, [&](const TabletEntry& entry) {
     return has_work(*entry.tablet,
                     [id](const RunningWork& work) { return work.transaction_id == id; }) &&

@@ -34,10 +34,7 @@ class LongWorkScheduler {
     withheld_bytes_ = withheld_bytes;
   }
 
-  /// Call it at each step of a StagedFileBuilder.
-  void record_file_step(ClientId coordinator_id);
-  /// True if a tablet has long work of the attempt, and a slice of its table has run recently, or
-  /// if one of its files has just been worked on.
+  /// True if a tablet has long work of the attempt, and a slice of its table has run recently.
   bool is_advancing(TransactionId id) const;
 
  private:
@@ -58,8 +55,6 @@ class LongWorkScheduler {
   };
 
   void assign_slots();
-  /// Requires one. Leaders come first, because most reads wait only for them.
-  TabletId take_waiting_tablet(TableEntry& table) const;
   /// Returns the least time between two slices of one execution that the write buffers allow.
   Duration get_pressure_delay() const;
 
@@ -68,7 +63,6 @@ class LongWorkScheduler {
   std::map<TabletId, TabletEntry> tablets_;
   std::map<TableId, TableEntry> tables_;
   std::set<TabletId> slot_holder_ids_;
-  std::map<ClientId, MonotonicTime> file_step_times_;
   bool are_flushes_failing_ = false;
   size_t withheld_bytes_ = 0;
 };

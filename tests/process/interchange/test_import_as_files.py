@@ -45,25 +45,3 @@ def test_readers_see_attached_rows(cluster, connection, write_file, tmp_path):
     assert count_attached_rows(cluster) > attached_count
     assert connection.execute(totals).fetchone() == expected_totals
     connection.execute(f"DROP TABLE {table}")
-
-
-def test_large_statements_commit_by_attaching_files(cluster, connection):
-    def run_statement(statement):
-        counter = "nyala_storage_attached_bytes_total"
-        attached_bytes = sum_server_counter(cluster, counter)
-        connection.execute(statement)
-        assert sum_server_counter(cluster, counter) > attached_bytes, statement
-
-    table, copy = make_table_name(), make_table_name()
-    connection.execute(f"CREATE TABLE {table} (id int PRIMARY KEY, code text) WITH (tablets = 2)")
-    connection.execute(f"CREATE INDEX ON {table} (code)")
-    rows = f"SELECT id, lpad(id::text, 100, '0') FROM generate_series(1, {ROW_COUNT}) id"
-    run_statement(f"INSERT INTO {table} {rows}")
-    run_statement(f"ALTER TABLE {table} ALTER id TYPE bigint USING -id")
-    run_statement(f"CREATE TABLE {copy} WITH (tablets = 2) AS SELECT * FROM {table}")
-    for name in (table, copy):
-        totals = connection.execute(f"SELECT count(*), min(id) FROM {name}").fetchone()
-        assert totals == (ROW_COUNT, -ROW_COUNT)
-    lookup = f"SELECT id FROM {table} WHERE code = %s"
-    assert connection.execute(lookup, [f"{54_321:0100}"]).fetchall() == [(-54_321,)]
-    connection.execute(f"DROP TABLE {table}, {copy}")

@@ -12,8 +12,6 @@ class LongTransactionTest : public ClientTest, public testing::WithParamInterfac
   LongTransactionTest() {
     cluster_options_.tserver_count = 3;
     cluster_options_.simulation.executor_thread_count = 1;
-    // Its inserts stand for any rows that a commit has to execute.
-    cluster_options_.tserver.min_load_file_bytes = SIZE_MAX;
     cluster_options_.replication.max_unapplied_bytes = 1 << 20;
     cluster_options_.tserver.maintenance.max_unflushed_age = 1min;
     client_options_.max_tablet_write_bytes = 256 << 10;
