@@ -54,16 +54,66 @@ The leaders moved about 600 times in that run, so the loaders sent 55% of the ro
 
 At full size [the first version failed](../bugs/fixed/import-export/load-files-fail-on-saturated-links.md). Since then any member builds, and a build survives a change of the leader.
 
-## Next: atomic loads and large updates
+## Bytes per row
 
-`COPY`, `INSERT ... SELECT`, rewrites, `import --atomic` and ingest's first copy still stage rows, and a commit of 10 million rows blocks the latest scans of its table for 2 to 3 s. None of this section is built.
+The links seemed to bind, so the client's writes became columnar: `pack_operations` stores each field with the integer codec of pages, and compresses only the strings.
+The benchmark's rows then took 62 bytes to the builder, and 144 from it. The size with zstd of whole rows was not measured: the WAL's 136 bytes suggest about twice as much.
+In one run each on a busy machine, the servers' user time per row was 2.83 and then 2.78 µs, and the loaders' 2.29 and then 2.39 µs.
 
-1. **Build from the staging file.** A replica has a transaction's chunks before the prepare, and its early dry run reads them all. If every operation inserts a new key, that run can also feed a `LoadFileWriter`, one rowset at a time.
-   The commit then calls `apply_load_file` for each file instead of executing the chunks, since calls with one timestamp act as one. This is local to a replica, so it needs no protocol and no cluster version: a replica that has restarted, or whose file is rejected, executes the rows.
-   It removes the blocked scans for inserts, but not the logging. The files of one transaction must have disjoint keys, which `check_load_file` does not test among files.
-2. **Stage files instead of rows.** The coordinator sends its chunks with `kLoadRowsMethod` and its transaction's ID, so that they get builds of their own, and the leader logs a `kStage` step that names the file. The coordinator keeps a chunk until then, and stages it as rows after a failure.
-   The file's expiry becomes that of its staged chunks, and `list_staging_files` includes it. A dry run or an execution that needs rows takes them from `LoadFileReader::read_inserts`, so only plain inserts qualify. This step can lift `kMaxTransactionRowCount`.
-3. **Large updates** need the superseded rows of the first design: the builder appends each updated row whole, and the commit sets the old row's deletion flag with one undo record per block, and removes it from the key index.
-   A change scan must then look a deleted row's key up, as it does for retired rowsets. Updating one column of 40 would write 62 bytes per row instead of about 15.
+| Option | Why not |
+|---|---|
+| Encode each field as a page | One zstd call per text column of 260 rows, and a `Page` in between |
+| Build pages from the columns, without rows | It saves three parses and the appends, perhaps 1.2 µs. But defaults, programs and validation would exist twice |
 
-Only after the third step can `WriteBacklog`, the execution of chunks in slices and `LongWorkScheduler`'s shared rate be deleted.
+**The guess was wrong: CPU time binds.** On 60 machines, a typical server attached 260,000 to 450,000 rows a second, sent 70 MB/s and had 0.1 to 0.7 of 4 cores idle.
+Builds took 43% of its CPU time, the loader 22% and the tunnel 14%. The target needs 417,000 rows a second from every server.
+
+## A slow builder
+
+That load had no error and no additional election, and 0.3% of its rows were returned. It still took 505 s, against 704 s as rows. One machine lost half of its CPU time, and built 65,000 rows a second.
+After 160 s its rows filled the memory of every loader, and the cluster ran at a fifteenth of its rate. It also discarded files whose transfers had timed out on its own threads.
+
+| Option | Verdict |
+|---|---|
+| Each client chooses by the responses that it sees | Sixty clients would disagree, and split each build three ways |
+| Follow the verdicts of slowness | They change every few seconds under load, and say nothing of a backlog |
+| Send only new writes elsewhere | A client's writes apply in order, so they would wait for the slow builder's backlog |
+| Compare how long builds have waited | All servers seal their first builds together, so that is equal for 40 s |
+| **Compare backlog over rate, and move a tablet's waiting builds** | Built. The rows are sent again |
+
+In the simulator, one of three servers has tasks of 500 ms. Of 600,000 rows it built 63,000 if only a queue of 3 s moved tablets, and 48,000 once a much faster member took them at any queue. Its share is 200,000.
+**This has not run on separate machines.** A slow member must still receive every file of its tablets, and its own loader still has a fixed part.
+
+## Atomic loads and large updates
+
+`COPY`, `INSERT ... SELECT`, rewrites, `import --atomic` and ingest's first copy still log, stage and execute rows. Their limit of 200 million rows is gone, but no larger transaction was run.
+A rewrite passes through one session and its gateway's disk twice, so one of 3 billion rows would take hours and about a terabyte there.
+
+An update of 10 million of 15 million rows, on six local servers beside 250,000 upserts a second, in one run on an otherwise idle machine:
+
+| | Result | Cause |
+|---|---|---|
+| Slowest dashboard query | 1.35 s; the target is 0.1 | Three replicas execute each row at about 0.8 µs, on 32 cores. Over half of that finds the row again, and a tenth reads the clock twice per row with a program |
+| Slowest write | 6.9 s | A concurrent deletion rejects the first attempt. The gateway then repeats the statement while it keeps the interval reserved |
+
+### Files from staged chunks: built, and reverted
+
+The commit "Attach the staged inserts of a transaction as files" has it, with tests. Each replica builds a file from each rowset's worth of staged inserts, outside its writer, and the leader delays its answer to the reservation until those are complete.
+The commit attaches a file, or executes its chunks if anything has changed. So it needs no protocol and no format. It passed 200 simulator seeds with atomic loads, and power losses during the commit.
+
+| Why it is not in use | |
+|---|---|
+| It ignores the write pressure and `--maintenance-rate-limit` | `UnorderedTransactionTest.does_not_outrun_the_flushes` had one suspension of applies with 128 MiB. The cause was not traced |
+| Its gain on real processes was not measured | In the simulator, a scan waited for fewer than 8 tasks beside a commit of 400,000 rows |
+| It deletes nothing | Updates still need the staging code |
+
+That commit also runs long work on leaders first, and a follower's execution as heavy work. That should cut the wait of scans to a third, but was not measured.
+
+### Not built
+
+| Design | What stands in the way |
+|---|---|
+| Stage files instead of rows | One session produces under a million rows a second, so saving the servers' time gains little. A dry run would need the rows again |
+| Append updated rows whole, and delete the old ones | The commit must still find each old row, and changes 62 bytes per row instead of 15 |
+| Merge the changes into new rowsets, and swap those at the commit | At full size, 10 million rows are 3,300 of each tablet's rowset of 262,144, and the outputs are not cached |
+| Commit at a future timestamp, and execute before it | The only design under which no scan waits. Blocks inside the locked interval could take the rows early. But a store's timestamps, summaries, flushes and caches all assume that writes arrive in order |
