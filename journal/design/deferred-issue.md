@@ -38,6 +38,30 @@ Each request involves every server, and round trips take 3 ms. Latencies are p50
 | 30 servers, 4 ms more for three in ten packets, syncs of 2 to 4 ms | 16/20/24 | 10/14/19 | 20/24/25 | 25/29/35 |
 | The same, with about four brownouts at any time | 25/39/61 | 12/20/37 | 30/43/119 | 31/43/80 |
 
+## On one idle machine
+
+`nyala bench` with 32 cores, 4 million rows, 250,000 upserts/s and 100 queries/s for 15 s, on a991f170 with and without the deferral. The runs alternated, and their checked answers were right. Latencies are p50/p99 in ms.
+
+| Cluster | `status_board` without | With | Write batch without | With |
+|---|---|---|---|---|
+| `dense` | 8.6/18, 8.0/17, 8.3/18 | 7.2/12, 7.0/13, 6.9/14 | 4.9/14, 4.1/11, 4.7/11 | 5.0/10, 5.1/11, 4.7/11 |
+| `wide` | 27/50, 23/50, 22/55 | 29/67, 23/50, 22/44 | 22/44, 18/44, 17/44 | 26/63, 22/56, 20/48 |
+| 12 servers, 3 ms apart, each stalled 3% of the time | 20/69, 20/82, 20/68 | 16/92, 16/146, 14/56 | 20/94, 19/107, 20/94 | 25/131, 26/**862**, 23/110 |
+
+So it gains a fifth of the median where CPU time is plentiful, and costs the writes as much. It does not lower the p99 under stalls. The 862 ms are not traced.
+It stays because it also keeps slow commits, as beside heavy work or on a slow disk, out of the queries.
+
+The same against 0.6.0, with 12 million rows for 20 s, on a70c317f:
+
+| Cluster | Request | 0.6.0 | 0.7.0 |
+|---|---|---|---|
+| `dense` | `status_board` | 4.9/9.7, 5.7/17, 5.0/13 | 5.9/17, 6.1/15, 6.1/16 |
+| | `track` | 2.0/6.3, 2.7/12, 2.0/6.2 | 2.8/9.2, 3.0/6.2, 3.1/8.2 |
+| | Write batch | 3.5/8.6, 4.0/15, 3.6/9.2 | 3.6/14, 3.7/15, 3.7/21 |
+| `wide` | `status_board` | 15/132, 16/184, 15/59 | 18/41, 17/39, 21/45 |
+| | `track` | 3.3/192, 3.2/82, 3.3/25 | 6.2/19, 6.2/24, 7.2/23 |
+| | Write batch | 16/152, 16/161, 16/89 | 16/39, 14/37, 18/41 |
+
 ## On 60 machines
 
 [There](../results/full-size-with-deferred-issue.md), the last server's wait for writes fell to 0.5 ms, but a short alternating run showed no faster queries, and slower writes.
@@ -46,3 +70,4 @@ Each request involves every server, and round trips take 3 ms. Latencies are p50
 
 - SQL statements, blocking clients and single rows do not defer. While they write to the same tablets, queries wait as before, and their leaders need a fetch beside each replication.
 - A transfer of the leadership need not move the time to the closed timestamp limit, because the former leader could give that up.
+- A point read is slower than in 0.6.0, which is not traced. A fetch may need its second round more often while the voters' clocks stand.
