@@ -219,7 +219,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)
 - [A former identity kept the masters from starting after a power loss](bugs/open/former-identity-blocks-masters-after-power-loss.md)
 - [A full copy-on-write disk stops a server's reads (open)](bugs/open/full-copy-on-write-disk-stops-reads.md)
-- [Heavy queries and the portal load stop dashboards at full size (open)](bugs/open/full-size-overload.md)
+- [The loads of slices saturate the slowest server at full size (open)](bugs/open/full-size-overload.md)
 - [Heavy work still misses its targets (open)](bugs/open/heavy-work-misses-its-targets.md)
 - [Updates of hot rows timed out with hundreds of sessions (narrowed)](bugs/open/hot-rows-time-out-with-many-sessions.md)
 - [Concurrent writes of the largest rows exceed the least memory limit](bugs/open/largest-rows-exceed-memory-limit.md)
