@@ -80,6 +80,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Bounded staleness](design/max-staleness.md)
 - [Enforcing the memory limit](design/memory-limit.md)
 - [MERGE, updates of a key and writes in WITH](design/merge-and-writes-in-with.md)
+- [Merging one-row statements of a gateway](design/merged-statements.md)
 - [A minimum commit time in each prepare](design/minimum-commit-time.md)
 - [Caching the blocks in which a moving bound lies](design/moving-bounds.md)
 - [Scans of minute-old snapshots](design/old-snapshots.md)

@@ -12,3 +12,6 @@
 **Fix.** None was tried, and the simulator's checks are unchanged. For the second seed, a leader without data should not count as a source of copies, which its followers cannot tell yet.
 
 **Test.** None: any change of the code can alter a seed's schedule, and no directed one is known. `nyala-simulate --seed SEED` repeats the first three at 6eed196b.
+
+**A move that does not end.** Seed 710002265 ran at 3915c56e with a local patch that dropped commit messages, so it cannot be repeated. One server lost its data, and the operator trusted another's disk. Every tablet then had three running replicas,
+but the masters still counted one as moving 90 s later. Not traced.
