@@ -17,9 +17,23 @@
 
 | Change | Reason |
 |---|---|
-| After 64 inline applies in 4 ms, the others go to the executor in tasks of 64 | A hand-off per tablet costs as much as the apply. Such a task never blocks, so a file read of one tablet delays no other. Native writes gain too. A limit per loop iteration left a sixth of the loop's time inline, because its iterations became shorter |
+| After 64 inline applies in 4 ms, the others go to the executor in tasks of 64 | A hand-off per tablet costs as much as the apply. Such a task never blocks, so a file read of one tablet delays no other. A limit per loop iteration left a sixth of the loop's time inline, because its iterations became shorter |
 | The resolver samples the log position of leaders every 60 ms, and lists transactions only when the first prepare is about 0.7 s old | No timeout is shorter. The samples tell since when a step has been applied, so a recovery starts at most 40 ms later than before |
 | Followers build no reply, a request's entries share one allocation, and the home's address is validated once | Each replica made about 18 allocations per transaction |
+
+## Result
+
+Three servers with 333 leaders each on an idle machine, and batches of one row per tablet. Each figure is one run of 5 s, and the second column includes the [commit in one round](one-round-commit.md), which guarded batches do not use.
+
+| | Before | After |
+|---|---|---|
+| SQL, 16 writers: rows per second and server | 50,700 | 65,700 |
+| Its CPU per row, in the loop and in all threads | 17.7 and 26.1 µs | 11.6 and 25.0 µs |
+| Native: rows per second and server | 203,900 | 171,000 |
+| Its CPU per row | 4.8 and 8.6 µs | 5.6 and 11.2 µs |
+
+The ratio rose from 0.25 to 0.38, or to 0.32 of the earlier native rate. The target is 0.5. The work has mostly moved to other threads.
+The native rate fell in this run, although its loop time had fallen beside other load. The run was not repeated, so a regression of saturated one-row entries is not excluded.
 
 ## Decisions that ride on the next entry
 

@@ -40,6 +40,18 @@ The model has no timestamps, splits or lost home. It takes a tablet for a linear
 - **A blocking client does not run between calls.** It writes the commit before it returns, but could not repeat it to a new leader, whose reads would then wait for the recovery. So the early answer is an option. A gateway's session runs its client until
   the next request arrives, and before any statement but a write. Ingest uses it only while it has a backlog. A write that computes for long directly after such a commit is the remaining gap.
 
+## Measurements
+
+SQL upserts of 200 rows over 48 tablets on three servers, in one run each:
+
+| Latency | Two rounds | One round |
+|---|---|---|
+| One idle machine, 20 statements a second | 20.8 ms | 15.1 ms |
+| The same, back to back | 19.9 ms | 12.5 ms |
+| Round trips of 10 ms, beside other load | 64.5 ms | 38.6 ms |
+
+Guarded upserts are unchanged, at 21 and 62 ms. Ingest was not measured.
+
 ## Blocking
 
 | Failure | Two rounds | One round |

@@ -14,4 +14,5 @@
 **Test.** None: any change of the code can alter a seed's schedule, and no directed one is known. `nyala-simulate --seed SEED` repeats the first three at 6eed196b.
 
 **A move that does not end.** Seed 710002265 ran at 3915c56e with a local patch that dropped commit messages, so it cannot be repeated. One server lost its data, and the operator trusted another's disk. Every tablet then had three running replicas,
-but the masters still counted one as moving 90 s later. Not traced.
+but the masters still counted one as moving 90 s later. By their counts, it had a learner on the trusted disk whose copy never started.
+An unconfirmed suspect is a vacant or deleted replica that stays unverified after the trust, and so ignores offers.
