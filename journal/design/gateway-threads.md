@@ -43,6 +43,18 @@ The changes of one row were not measured separately.
 | A waiting session wakes to poll for its cancellation | The first poll follows twice the last long wait | Real processes at 63 ms: 3.1 sleeps per query instead of 4.0 |
 | A gateway without a free slot rejects dashboards as it does the portal | Frequent statement texts are rejected first | Only a functional test |
 
+## Past the limit
+
+Separate processes sent 333 dashboard queries a second on 200 connections, and the portal's on two pools with the same seed, without writes. A last run of the load in the method gave 39/97 ms, with the thread at 55%.
+
+| Portal queries/s | Completed in all | Dashboards, p50/p99 | Rejected | Scan thread | Idle CPUs |
+|---|---|---|---|---|---|
+| 6,000 on 700 connections | 6,306 | 39/80 ms | None | 59%, and waiting for 8% | 42% |
+| 18,000 on 1,600 | 5,790 | All, in 281/442 ms | None: the excess stayed in the pools | 58%, and waiting for 42% | 30% |
+
+So the gateway keeps 0.9 of its rate and the dashboards survive, but the portal is not rejected. Its statements lend their slots while they wait, and the 512 slots hold the rest.
+An earlier run of 24,000 portal queries a second on 1,900 shared connections completed 4,496 and rejected 5,700 a second, in 34/135 ms. The uncached scans of `dense` were not measured again.
+
 ## Wrong guesses
 
 - **Stretching the interval from four running rounds on.** On three servers, the larger batches cost slow lookups an eighth of their capacity, and their limit oscillated. Small clusters have little fixed cost to save.
@@ -56,6 +68,7 @@ The changes of one row were not measured separately.
 On 60 machines at 1,000 queries a second, the scan thread was 17 to 24% busy and 1 ms late, and nothing collapsed.
 
 - One thread still decodes, checks and answers every query of a table, and builds its fan-outs. Here a gateway completed 6,667 queries a second at most, with that thread at 60% and waiting for a CPU for 35%.
+- Under overload, the scan thread and its socket threads wait behind the sessions that they wake, beside idle CPUs. `SCHED_BATCH` for the sessions is untried.
 - A fan-out still visits each tablet twice, and a table with ranges is pruned tablet by tablet. Loads at different snapshots are separate fan-outs.
 - A session takes about 520 µs per query, with a flat profile. That is 1.9 of 8 cores at the target.
 - A rejection costs a session a quarter of an answer, so a gateway whose own CPUs are the bottleneck cannot complete 0.9 of its capacity at three times the load.
