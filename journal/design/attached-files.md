@@ -70,7 +70,7 @@ Builds took 43% of its CPU time, the loader 22% and the tunnel 14%. The target n
 
 ## A slow builder
 
-That load had no error and no additional election, and 0.3% of its rows were returned. It still took 505 s, against 704 s as rows. One machine lost half of its CPU time, and built 65,000 rows a second.
+That load had no error and no additional election, and 0.3% of its rows were returned. It still took about 510 s, against 704 s as rows. One machine lost half of its CPU time, and built 65,000 rows a second.
 After 160 s its rows filled the memory of every loader, and the cluster ran at a fifteenth of its rate. It also discarded files whose transfers had timed out on its own threads.
 
 | Option | Verdict |
