@@ -182,6 +182,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Where the time goes at full size (0.6.0, 95cee1be)](results/full-size-of-0.6.0.md)
 - [The main job at full size, with fast leader placement](results/full-size-with-brownouts.md)
 - [The main job at full size, with snapshots below the writes in flight](results/full-size-with-deferred-issue.md)
+- [The main job at full size, with a share of the threads for rounds](results/full-size-with-shared-threads.md)
 - [The main job at full size, with takeovers and client views](results/full-size-with-views.md)
 - [Generated comparisons for the kinds of bug that 0.5.0 had](results/generated-comparisons.md)
 - [Histories with splits, indexes and several disks](results/histories-with-splits-and-indexes.md)
