@@ -128,7 +128,7 @@ class RetractableExtreme final : public RetractableAccumulator {
   Result<void> finish_update() override {
     for (const uint32_t number : changed_groups_) {
       Group& group = groups_[number];
-      sort_candidates(group);
+      sort_candidates(group, group.candidates.size() - group.sorted_count <= kMaxInsertedCount);
       if (!has_few_candidates(group)) continue;
       needs_refresh_ = true;
       if (group.candidates.empty()) {
@@ -175,7 +175,7 @@ class RetractableExtreme final : public RetractableAccumulator {
           group.omitted_count += std::exchange(candidate.count, 0);
         }
       }
-      sort_candidates(group);
+      sort_candidates(group, /*are_changes_sparse=*/false);
       if (sign < 0 && has_few_candidates(group)) changed_groups_.push_back(number);
     }
     return {};
@@ -199,6 +199,8 @@ class RetractableExtreme final : public RetractableAccumulator {
   static constexpr size_t kMinCandidateLimit = 32;
   static constexpr size_t kMaxCandidateLimit = 256;
   static constexpr size_t kSharedCandidateCount = 64 << 10;
+  /// Inserting this many changes one by one costs less than a pass over all candidates.
+  static constexpr size_t kMaxInsertedCount = 16;
 
   struct Candidate {
     Key key;
@@ -243,11 +245,25 @@ class RetractableExtreme final : public RetractableAccumulator {
     return size_bytes;
   }
 
-  void sort_candidates(Group& group) {
-    const size_t candidate_limit = get_candidate_limit();
-    std::vector<Candidate>& candidates = group.candidates;
-    candidate_bytes_ -= count_bytes(candidates);
-    const auto middle = candidates.begin() + static_cast<ptrdiff_t>(group.sorted_count);
+  /// These two add the pending changes, which follow `sorted_count` candidates, to those.
+  static void insert_changes(std::vector<Candidate>& candidates, size_t sorted_count) {
+    while (candidates.size() > sorted_count) {
+      Candidate change = std::move(candidates.back());
+      candidates.pop_back();
+      const auto end = candidates.begin() + static_cast<ptrdiff_t>(sorted_count);
+      const auto found = std::ranges::lower_bound(candidates.begin(), end, change.key,
+                                                  std::greater(), &Candidate::key);
+      if (found == end || found->key != change.key) {
+        candidates.insert(found, std::move(change));
+        ++sorted_count;
+      } else if ((found->count += change.count) == 0) {
+        candidates.erase(found);
+        --sorted_count;
+      }
+    }
+  }
+  static void merge_changes(std::vector<Candidate>& candidates, size_t sorted_count) {
+    const auto middle = candidates.begin() + static_cast<ptrdiff_t>(sorted_count);
     std::ranges::sort(middle, candidates.end(), std::greater(), &Candidate::key);
     std::ranges::inplace_merge(candidates, middle, std::greater(), &Candidate::key);
     size_t kept_count = 0;
@@ -256,16 +272,22 @@ class RetractableExtreme final : public RetractableAccumulator {
       for (; index < candidates.size() && candidates[index].key == total.key; ++index) {
         total.count += candidates[index].count;
       }
-      if (total.count == 0) continue;
-      if (kept_count < candidate_limit) {
-        candidates[kept_count++] = std::move(total);
-      } else {
-        group.omitted_count += total.count;
-        group.threshold = candidates[kept_count - 1].key;
-      }
+      if (total.count != 0) candidates[kept_count++] = std::move(total);
     }
-    group.sorted_count = kept_count;
     candidates.erase(candidates.begin() + static_cast<ptrdiff_t>(kept_count), candidates.end());
+  }
+
+  /// `are_changes_sparse` requires that no count is zero.
+  void sort_candidates(Group& group, bool are_changes_sparse) {
+    const size_t candidate_limit = get_candidate_limit();
+    std::vector<Candidate>& candidates = group.candidates;
+    candidate_bytes_ -= count_bytes(candidates);
+    (are_changes_sparse ? insert_changes : merge_changes)(candidates, group.sorted_count);
+    for (; candidates.size() > candidate_limit; candidates.pop_back()) {
+      group.omitted_count += candidates.back().count;
+      group.threshold = candidates[candidate_limit - 1].key;
+    }
+    group.sorted_count = candidates.size();
     if (group.omitted_count == 0) group.threshold = Codec::get_lowest_key();
     if (candidates.capacity() > 4 * candidate_limit) candidates.shrink_to_fit();
     candidate_bytes_ += count_bytes(candidates);
