@@ -19,9 +19,7 @@ constexpr Duration kMaxOutage = 5min;
 /// servers.
 constexpr Duration kStepLimitInterval = 128ms;
 constexpr uint64_t kMaxShareCount = 32;
-/// These two limit the running rounds. The second applies only to those at given snapshots.
-constexpr size_t kMaxFetchedRoundCount = 16;
-constexpr size_t kMaxRoundCount = 64;
+constexpr size_t kMaxRunningRoundCount = 16;
 /// While scans wait for a round, the next starts after this time plus that per responding server.
 /// It bounds the share of a thread that a feed takes to about a third.
 constexpr Duration kMinRoundInterval = 1ms;
@@ -42,6 +40,10 @@ ViewCounter classify_feed_end(const Error& cause) {
     default:
       return ViewCounter::kOutageFeedEnds;
   }
+}
+
+Duration measure_interval(const IssuedTimestamp& origin, const IssuedTimestamp& target) {
+  return abs(get_physical_time(target.timestamp) - get_physical_time(origin.timestamp));
 }
 
 /// Removes `tablet`, or those into which it has been split, from the start of `tablets`. Returns
@@ -81,16 +83,17 @@ const Result<exec::ChangeStep>& FeedStep::get_changes() {
 ChangeFeed::ChangeFeed(Context& context, TabletSet tablets)
     : context_(context), tablets_(std::move(tablets)), timer_(context.scheduler) {}
 
-bool ChangeFeed::adopt_routes(const RoutesHandle& routes, std::span<RemoteTablet* const> tablets) {
+bool ChangeFeed::adopt_routes(const RoutesHandle& routes, const TabletList& tablets) {
   if (has_failed_ || routes->table->schema.version != tablets_.owners[0]->table->schema.version) {
     return false;
   }
-  if (!std::ranges::equal(tablets, tablets_.tablets)) {
+  if (tablets != adopted_list_) {
     std::span<RemoteTablet* const> rest = tablets;
     const auto is_covered = [&](const RemoteTablet* tablet) { return skip_tablet(*tablet, rest); };
     if (!std::ranges::all_of(tablets_.tablets, is_covered) || !rest.empty()) return false;
     tablets_.tablets.assign_range(tablets);
   }
+  adopted_list_ = tablets;
   tablets_.owners[0] = routes;
   return true;
 }
@@ -108,8 +111,11 @@ ReadSettings ChangeFeed::make_read_settings(const ScanPlan& plan, const IssuedTi
           .metadata = metadata};
 }
 
-std::unique_ptr<PartialResultRead> ChangeFeed::make_step_read(
-    const IssuedTimestamp& origin, FeedStep& step, std::optional<uint64_t> max_row_count) const {
+std::unique_ptr<PartialResultRead> ChangeFeed::make_step_read(const IssuedTimestamp& origin,
+                                                              FeedStep& step,
+                                                              bool limits_rows) const {
+  const uint64_t max_row_count = context_.options.views.max_step_row_count *
+                                 (1 + measure_interval(origin, step.snapshot) / kStepLimitInterval);
   const bool is_reversed = step.snapshot.timestamp < origin.timestamp;
   ReadChangesRequest request{
       .earlier_timestamp = std::min(origin.timestamp, step.snapshot.timestamp),
@@ -119,10 +125,11 @@ std::unique_ptr<PartialResultRead> ChangeFeed::make_step_read(
       context_, tablets_.tablets,
       make_read_settings({}, is_reversed ? origin : step.snapshot, &step.metadata),
       std::bind_front(add_step_part, std::ref(step)), kReadChangesMethod,
-      [request, max_row_count, tablet_count = tablets_.tablets.size()](ScanRequest scan) mutable {
-        if (max_row_count) {
-          request.max_row_count = 2 * std::max(*max_row_count / kMaxShareCount,
-                                               *max_row_count * scan.tablets.size() / tablet_count);
+      [request, limits_rows, max_row_count,
+       tablet_count = tablets_.tablets.size()](ScanRequest scan) mutable {
+        if (limits_rows) {
+          request.max_row_count = 2 * std::max(max_row_count / kMaxShareCount,
+                                               max_row_count * scan.tablets.size() / tablet_count);
         }
         request.scan = std::move(scan);
         return encode_message(request);
@@ -141,14 +148,6 @@ void ChangeFeed::wait_for_latest(Waiter waiter) {
   if (waiters_.size() == 1) schedule_fetch();
 }
 
-void ChangeFeed::wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waiter) {
-  if (has_failed_ || rounds_.size() >= kMaxRoundCount) return;
-  std::vector<TimedWaiter> waiters;
-  waiters.emplace_back(std::move(waiter));
-  ++awaited_round_count_;
-  start_round(snapshot, std::move(waiters), std::nullopt);
-}
-
 void ChangeFeed::run_with_next_round(Task task) {
   if (fetches_.empty() && waiters_.empty()) return task();
   round_tasks_.push_back(std::move(task));
@@ -161,13 +160,9 @@ void ChangeFeed::limit_idle_interval(Duration interval) {
   schedule_fetch();
 }
 
-size_t ChangeFeed::count_fetched_rounds() const {
-  return fetches_.size() + std::ranges::count_if(rounds_, &Round::is_fetched);
-}
-
 void ChangeFeed::schedule_fetch() {
-  const size_t round_count = count_fetched_rounds();
-  if (has_failed_ || pacer_waiter_ || round_count >= kMaxFetchedRoundCount)
+  const size_t round_count = fetches_.size() + rounds_.size();
+  if (has_failed_ || pacer_waiter_ || round_count >= kMaxRunningRoundCount)
     return timer_.cancel_timer();
   const MonotonicTime now = context_.scheduler.get_time();
   // The rounds behind a stalled one become rarer, so that they cover a longer stall.
@@ -214,11 +209,8 @@ void ChangeFeed::start_fetch(RoundPacer::RoundHandle shared_round) {
 }
 
 void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<TimedWaiter> waiters,
-                             std::optional<Duration> fetch_time,
-                             RoundPacer::RoundHandle shared_round) {
+                             Duration fetch_time, RoundPacer::RoundHandle shared_round) {
   const IssuedTimestamp origin = snapshot_.timestamp ? snapshot_ : snapshot;
-  const Duration interval =
-      abs(get_physical_time(snapshot.timestamp) - get_physical_time(origin.timestamp));
   if (origin.tablet_id != snapshot.tablet_id) {
     return fail_feed({ErrorCode::kSnapshotTooOld,
                       fmt::format("the timestamp tablet was replaced: origin={} target={}",
@@ -226,17 +218,16 @@ void ChangeFeed::start_round(const IssuedTimestamp& snapshot, std::vector<TimedW
   }
   snapshot_ = snapshot;
   Round& round = rounds_.emplace_back(++last_round_number_, std::make_shared<FeedStep>(),
-                                      std::move(waiters), interval, fetch_time.has_value());
+                                      std::move(waiters), measure_interval(origin, snapshot));
   round.shared_round = std::move(shared_round);
   FeedStep& step = *round.step;
   step.snapshot = snapshot;
   step.columns = prepare_subscribers(snapshot);
-  const uint64_t max_row_count = context_.options.views.max_step_row_count;
-  round.read = make_step_read(origin, step, max_row_count * (1 + interval / kStepLimitInterval));
+  round.read = make_step_read(origin, step, /*limits_rows=*/true);
   round.read->start_calls([this, &round, fetch_time](const Result<void>& result) {
     if (!result) return handle_failure(Error(result.error()));
     round.step->timing = round.read->get_timing();
-    round.step->timing.snapshot_choice = fetch_time.value_or(Duration());
+    round.step->timing.snapshot_choice = fetch_time;
     round.is_complete = true;
     round.shared_round.reset();
     finish_rounds();
@@ -277,7 +268,6 @@ void ChangeFeed::finish_rounds() {
     finish_time_ = context_.scheduler.get_time();
     ViewMetrics& metrics = context_.views.get_metrics();
     metrics.add_count(ViewCounter::kRounds);
-    metrics.add_count(ViewCounter::kGivenSnapshotRounds, round.is_fetched ? 0 : 1);
     metrics.add_count(ViewCounter::kGaps, step.is_gap ? 1 : 0);
     metrics.add_count(ViewCounter::kChangedRows, step.row_count);
     metrics.add_count(ViewCounter::kChangeBytes, step.size_bytes);
@@ -310,9 +300,7 @@ void ChangeFeed::handle_failure(const Error& cause) {
     return fail_feed(cause);
   }
   context_.views.get_metrics().add_count(ViewCounter::kFailedRounds);
-  for (Round& round : rounds_) {
-    if (round.is_fetched) retry_waiters(round.waiters, cause);
-  }
+  for (Round& round : rounds_) retry_waiters(round.waiters, cause);
   for (Fetch& fetch : fetches_) retry_waiters(fetch.waiters, cause);
   fetches_.clear();
   rounds_.clear();

@@ -7,6 +7,7 @@
 #include <mutex>
 #include <vector>
 
+#include "client/routing/tablet_list.h"
 #include "client/scan/round_pacer.h"
 #include "client/scan/scan_calls.h"
 #include "client/snapshot/latest_snapshot.h"
@@ -56,9 +57,9 @@ class FeedSubscriber {
 /// one, they run often enough to keep each step small. Thread ownership: the event loop.
 class ChangeFeed {
  public:
-  /// Runs once the subscribers have the round's step. After a timeout, one for the latest snapshot
-  /// waits for the next round, or gets the error if it has waited for the client's default timeout.
-  /// It is destroyed without a call after any other failure.
+  /// Runs once the subscribers have the round's step. After a timeout, it waits for the next round,
+  /// or gets the error if it has waited for the client's default timeout. It is destroyed without a
+  /// call after any other failure.
   using Waiter = std::move_only_function<void(const Result<const FeedStep*>&)>;
 
   /// `tablets` has one owner.
@@ -66,23 +67,25 @@ class ChangeFeed {
 
   /// True if its tablets are these or have been split into them, and it has the schema version of
   /// `routes`. It then keeps those.
-  bool adopt_routes(const RoutesHandle& routes, std::span<RemoteTablet* const> tablets);
+  bool adopt_routes(const RoutesHandle& routes, const TabletList& tablets);
   bool has_failed() const { return has_failed_; }
   const TabletSet& get_tablets() const { return tablets_; }
   /// Returns the settings of a read of `plan` from the tablets.
   ReadSettings make_read_settings(const ScanPlan& plan, const IssuedTimestamp& snapshot,
                                   ScanMetadata* metadata = nullptr) const;
   /// Returns a read that fills `step`, which has its snapshot and columns, and must outlive the
-  /// read. The step may become a gap if more than about `max_row_count` rows were written.
+  /// read. If `limits_rows`, a burst of writes makes the step a gap.
   std::unique_ptr<PartialResultRead> make_step_read(const IssuedTimestamp& origin, FeedStep& step,
-                                                    std::optional<uint64_t> max_row_count) const;
+                                                    bool limits_rows) const;
+  /// False if a recovery may have discarded writes between the last round and that complete read.
+  bool has_same_epochs(const FeedStep& step) const {
+    return recovery_epoch_sum_ == step.recovery_epoch_sum;
+  }
   void add_subscriber(std::weak_ptr<FeedSubscriber> subscriber);
   size_t get_subscriber_count() const { return subscriptions_.size(); }
 
   /// Waits for a round whose snapshot is fetched after this call.
   void wait_for_latest(Waiter waiter);
-  /// Starts a round to `snapshot`, which may be earlier than the last one's, unless too many run.
-  void wait_for_snapshot(const IssuedTimestamp& snapshot, Waiter waiter);
   /// Runs `task` when the next round sends its requests, so that its own share their packets, or at
   /// once if no round is about to. The feed's end drops it. It must not call the feed.
   void run_with_next_round(Task task);
@@ -110,24 +113,19 @@ class ChangeFeed {
     std::vector<TimedWaiter> waiters;
     /// Between its two snapshots.
     Duration interval{};
-    /// False if a scan has given it its snapshot.
-    bool is_fetched = false;
     std::unique_ptr<PartialResultRead> read;
     RoundPacer::RoundHandle shared_round;
     bool is_complete = false;
   };
 
   Duration get_retry_timeout() const;
-  /// Omits the running rounds at given snapshots, whose stream must not prevent all fetches.
-  size_t count_fetched_rounds() const;
   /// Sets the timer for the next fetch.
   void schedule_fetch();
   /// A round for scans is one of the client's RoundPacer, whose lookups then share its fetch.
   void join_shared_round();
   void start_fetch(RoundPacer::RoundHandle shared_round);
-  /// `fetch_time` is absent for a given snapshot.
   void start_round(const IssuedTimestamp& snapshot, std::vector<TimedWaiter> waiters,
-                   std::optional<Duration> fetch_time, RoundPacer::RoundHandle shared_round = {});
+                   Duration fetch_time, RoundPacer::RoundHandle shared_round);
   /// Returns the columns of all subscribers, and starts the new ones.
   std::vector<Expression> prepare_subscribers(const IssuedTimestamp& snapshot);
   void finish_rounds();
@@ -138,6 +136,8 @@ class ChangeFeed {
 
   Context& context_;
   TabletSet tablets_;
+  /// The last list that had the same tablets. Comparing a copy of it takes constant time.
+  TabletList adopted_list_;
   std::vector<Subscription> subscriptions_;
   /// For the next fetch.
   std::vector<TimedWaiter> waiters_;

@@ -303,7 +303,7 @@ bool ViewCache::may_use_view(const Scan& scan) const {
   const bool is_cheap =
       scan.routes->table->is_small || (!scan.plan.is_aggregation && scan.tablets.size() == 1);
   if (is_cheap && options_.min_row_count != 0) return false;
-  // A server may reject or delay a timestamp that the caller chose, and with it all later rounds.
+  // A server may delay a timestamp that the caller chose, and with it the view's later scans.
   const std::optional<Snapshot>& snapshot = scan.snapshot;
   return !snapshot || (snapshot->issued && snapshot->issued->timestamp == snapshot->timestamp &&
                        is_recent_snapshot(context_, snapshot->timestamp));

@@ -10,6 +10,7 @@
 
 #include "client/client.h"
 #include "client/routing/router.h"
+#include "client/routing/tablet_list.h"
 #include "client/snapshot/recent_snapshots.h"
 #include "client/view/view_metrics.h"
 #include "client/view/view_read.h"
@@ -26,7 +27,7 @@ class ViewCache {
   struct Scan {
     const RoutesHandle& routes;
     /// Those that the valid `plan` reads.
-    std::span<RemoteTablet* const> tablets;
+    const TabletList& tablets;
     const ScanPlan& plan;
     const std::optional<Snapshot>& snapshot;
     const std::optional<StalenessBound>& staleness;

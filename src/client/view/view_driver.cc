@@ -16,8 +16,11 @@ constexpr size_t kMaxWaitingStepCount = 64;
 constexpr size_t kMaxTaskScanCount = 32;
 /// A margin may need a second load after one that ran already, and a third after it was too large.
 constexpr uint32_t kMaxMarginLoadCount = 3;
-/// A scan at a given snapshot needs another round after each load or catch-up.
-constexpr uint32_t kMaxGivenRoundCount = 3;
+/// A scan at a given snapshot needs another private step after each load or catch-up.
+constexpr uint32_t kMaxPrivateStepCount = 4;
+constexpr long kMaxPrivateReadCount = 64;
+/// If its snapshot is this far ahead of the view, as in a blocking client, it waits for a round.
+constexpr Duration kMaxPrivateLead = std::chrono::seconds(1);
 /// What a decoded step takes for each of its encoded bytes.
 constexpr size_t kDecodedStepFactor = 4;
 /// About the least memory of a slice.
@@ -59,9 +62,11 @@ void ViewDriver::end_subscription(const Error& cause) {
 void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
   read->enter_stage(ViewRead::Stage::kRound);
   read->view_token = read_token_;
-  ++read->round_count;
-  const std::optional<IssuedTimestamp> snapshot = read->snapshot;
-  if (!snapshot && !plan_->get_scan_plan().is_aggregation) preload_slice(*read);
+  if (read->snapshot &&
+      read->snapshot->timestamp <= add_duration(last_snapshot_.timestamp, kMaxPrivateLead)) {
+    return enqueue_read(std::move(read));
+  }
+  if (!read->snapshot && !plan_->get_scan_plan().is_aggregation) preload_slice(*read);
   auto waiter = [driver = weak_from_this(),
                  read = std::move(read)](const Result<const FeedStep*>& result) mutable {
     const std::shared_ptr<ViewDriver> self = driver.lock();
@@ -73,8 +78,7 @@ void ViewDriver::add_read(std::unique_ptr<ViewRead> read) {
     read->timing = step.timing;
     self->enqueue_read(std::move(read));
   };
-  snapshot ? feed_->wait_for_snapshot(*snapshot, std::move(waiter))
-           : feed_->wait_for_latest(std::move(waiter));
+  feed_->wait_for_latest(std::move(waiter));
 }
 
 void ViewDriver::add_stale_read(std::unique_ptr<ViewRead> read, const StalenessBound& bound) {
@@ -104,8 +108,58 @@ void ViewDriver::preload_slice(ViewRead& read) {
 void ViewDriver::enqueue_read(std::unique_ptr<ViewRead> read) {
   if (observer_ == nullptr || read->is_cancelled()) return;
   read->enter_stage(is_suspended_ ? ViewRead::Stage::kLoad : ViewRead::Stage::kQueue);
-  ViewScan scan{read->plan};
-  enqueue_item({std::move(scan), std::move(read)});
+  Item item{ViewScan{read->plan}};
+  if (read->snapshot && read->snapshot->timestamp != last_snapshot_.timestamp) {
+    if (++read->private_step_count > kMaxPrivateStepCount) return;
+    item.private_read = start_private_read(*read->snapshot);
+    if (item.private_read == nullptr) return;
+    if (!is_suspended_) read->enter_stage(ViewRead::Stage::kRound);
+  }
+  item.read = std::move(read);
+  enqueue_item(std::move(item));
+}
+
+std::unique_ptr<ViewDriver::PrivateRead> ViewDriver::start_private_read(
+    const IssuedTimestamp& snapshot) {
+  if (private_read_token_.use_count() > kMaxPrivateReadCount ||
+      snapshot.tablet_id != last_snapshot_.tablet_id ||
+      !is_recent_snapshot(context_, snapshot.timestamp)) {
+    return nullptr;
+  }
+  context_.views.get_metrics().add_count(ViewCounter::kPrivateSteps);
+  auto read = std::make_unique<PrivateRead>(last_snapshot_.timestamp, std::make_shared<FeedStep>(),
+                                            nullptr, private_read_token_);
+  read->step->snapshot = snapshot;
+  read->step->columns = columns_;
+  read->calls = feed_->make_step_read(last_snapshot_, *read->step, /*limits_rows=*/true);
+  read->calls->start_calls([this, &read = *read](const Result<void>& result) {
+    if (result) read.step->timing = read.calls->get_timing();
+    read.step->is_gap |= !result;
+    schedule_task();
+    read.calls.reset();
+  });
+  return read;
+}
+
+bool ViewDriver::prepare_scan(Item& item) {
+  ViewRead& read = *item.read;
+  if (read.is_cancelled()) return false;
+  const std::unique_ptr<PrivateRead> private_read = std::move(item.private_read);
+  // A catch-up may have taken the view to another snapshot than the queue would have.
+  if (!read.snapshot ? snapshot_.timestamp < read.min_timestamp
+                     : snapshot_.timestamp !=
+                           (private_read ? private_read->origin : read.snapshot->timestamp)) {
+    add_read(std::move(item.read));
+    return false;
+  }
+  if (private_read == nullptr) return true;
+  const FeedStep& step = *private_read->step;
+  if (step.is_gap || !feed_->has_same_epochs(step)) return false;
+  metadata_.add_metadata(step.metadata);
+  read.timing = step.timing;
+  item.snapshot = step.snapshot;
+  std::get<ViewScan>(item.work).private_step = private_read->step;
+  return true;
 }
 
 void ViewDriver::enqueue_update(ViewUpdate update, UpdateCallback on_done) {
@@ -171,7 +225,7 @@ void ViewDriver::handle_gap() {
   gap_step_ = std::make_shared<FeedStep>();
   gap_step_->snapshot = queue_.front().find_step()->snapshot;
   gap_step_->columns = columns_;
-  gap_read_ = feed_->make_step_read(snapshot_, *gap_step_, std::nullopt);
+  gap_read_ = feed_->make_step_read(snapshot_, *gap_step_, /*limits_rows=*/false);
   gap_read_->start_calls([this](const Result<void>& result) {
     if (!result || gap_step_->is_gap) {
       context_.views.get_metrics().add_count(ViewCounter::kFailedCatchUps);
@@ -223,22 +277,16 @@ void ViewDriver::take_items() {
       if (running_items_.empty()) handle_gap();
       return;
     }
+    if (const Item& next = queue_.front();
+        next.private_read && next.private_read->calls && !next.read->is_cancelled()) {
+      return;
+    }
     Item item = dequeue_item();
+    item.snapshot = snapshot_;
     if (item.read != nullptr) {
-      const ViewRead& read = *item.read;
-      if (read.is_cancelled()) continue;
-      // After a load or a catch-up, the view may be at the snapshot of another scan.
-      if (read.snapshot ? snapshot_.timestamp != read.snapshot->timestamp
-                        : snapshot_.timestamp < read.min_timestamp) {
-        if (!read.snapshot || (read.round_count < kMaxGivenRoundCount &&
-                               is_recent_snapshot(context_, read.snapshot->timestamp))) {
-          add_read(std::move(item.read));
-        }
-        continue;
-      }
+      if (!prepare_scan(item)) continue;
       ++scan_count;
     }
-    item.snapshot = snapshot_;
     running_items_.push_back(std::move(item));
   }
 }
@@ -311,10 +359,14 @@ void ViewDriver::start_load(exec::ViewLoad load, const IssuedTimestamp& snapshot
       .snapshot = Snapshot{.timestamp = snapshot.timestamp,
                            .issued = std::make_shared<IssuedTimestamp>(snapshot)},
       .is_snapshot_leased = true,
+      // The longer it waited for admission, the more writes it would have to revert.
+      .may_reject = true,
       .allows_views = false};
   operation = std::make_shared<RowCollector>(
       context_, tablets.owners[0]->table, std::move(load.plan), options,
       [this, id = load.id](Result<ScanResult> result) {
+        // These read the tablets, which is not the view's fault.
+        if (!result) loads_.at(id).reads.clear();
         enqueue_item({LoadResult{id, std::move(result).transform([](ScanResult rows) {
                                    return rows.batches.empty() ? ColumnBatch()
                                                                : std::move(rows.batches[0]);

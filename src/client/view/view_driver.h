@@ -14,9 +14,10 @@
 
 namespace nyala::client_internal {
 
-/// Steps and scans wait in one queue, so each scan finds the view at the snapshot of its round. One
-/// task at a time works through the queue. An aggregation needs the subclass AggregateDriver.
-/// Thread ownership: the event loop.
+/// Steps and scans wait in one queue, so each scan finds the view at the snapshot of its round. A
+/// scan that has its snapshot already reads a *private step* from the view's to that, and holds the
+/// queue meanwhile. One task at a time works through the queue. An aggregation needs the subclass
+/// AggregateDriver. Thread ownership: the event loop.
 class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<ViewDriver> {
  public:
   enum class ScanOutcome : uint8_t { kHit, kMiss, kTooFar };
@@ -96,6 +97,14 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
   ScanMetadata metadata_;
 
  private:
+  struct PrivateRead {
+    /// Where the queue must have left the view.
+    Timestamp origin;
+    std::shared_ptr<FeedStep> step;
+    /// Null once it has ended. The step is a gap after a failure.
+    std::unique_ptr<PartialResultRead> calls;
+    std::shared_ptr<void> token;
+  };
   /// One step, scan, update or result of a load.
   struct Item {
     bool is_urgent() const {
@@ -114,6 +123,8 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
     UpdateCallback on_done;
     /// That of the view during `work`. Set when the item leaves the queue.
     IssuedTimestamp snapshot;
+    /// For a scan at another snapshot than the view's.
+    std::unique_ptr<PrivateRead> private_read;
   };
   struct Load {
     /// Destroying it cancels the scan.
@@ -121,6 +132,10 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
     std::vector<std::unique_ptr<ViewRead>> reads;
   };
 
+  /// Returns null if the scan must read the tablets.
+  std::unique_ptr<PrivateRead> start_private_read(const IssuedTimestamp& snapshot);
+  /// Requires that the scan has left the queue. Returns false unless the view can answer it now.
+  bool prepare_scan(Item& item);
   /// Lets the load of a new slice overlap the round of `read`.
   void preload_slice(ViewRead& read);
   void schedule_load(exec::ViewLoad load, const IssuedTimestamp& snapshot);
@@ -160,6 +175,7 @@ class ViewDriver : public FeedSubscriber, public std::enable_shared_from_this<Vi
   std::shared_ptr<FeedStep> gap_step_;
   std::unique_ptr<PartialResultRead> gap_read_;
   const std::shared_ptr<void> read_token_ = std::make_shared<char>();
+  const std::shared_ptr<void> private_read_token_ = std::make_shared<char>();
   std::map<uint64_t, Load> loads_;
   /// The hashes of the slices that the view probably has. No answer depends on them.
   absl::flat_hash_set<uint64_t> requested_slices_;

@@ -25,8 +25,8 @@ ViewCounterDescription describe_view_counter(ViewCounter counter) {
       return {"margin_loads", "Scans that load the rows near a moving bound"};
     case kRounds:
       return {"rounds", "Rounds of all feeds"};
-    case kGivenSnapshotRounds:
-      return {"given_snapshot_rounds", "Rounds to a snapshot that a scan had already"};
+    case kPrivateSteps:
+      return {"private_steps", "Reads of the changes up to a snapshot that a scan had already"};
     case kFailedRounds:
       return {"failed_rounds", "Timeouts after which a feed continued from its last step"};
     case kGaps:

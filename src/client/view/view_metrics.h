@@ -23,7 +23,7 @@ enum class ViewCounter : uint8_t {
   kSliceLoads,
   kMarginLoads,
   kRounds,
-  kGivenSnapshotRounds,
+  kPrivateSteps,
   kFailedRounds,
   kGaps,
   kChangedRows,

@@ -5,7 +5,7 @@
 namespace nyala::client_internal {
 
 bool is_recent_snapshot(const Context& context, Timestamp snapshot) {
-  constexpr Duration kMaxAge = std::chrono::milliseconds(500);
+  constexpr Duration kMaxAge = std::chrono::seconds(5);
   return add_duration(snapshot, kMaxAge) >= context.clock.get_greatest_clock();
 }
 

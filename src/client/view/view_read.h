@@ -17,7 +17,7 @@ namespace nyala::client_internal {
 
 struct Context;
 
-/// False if `snapshot` is so old that all views of a feed would revert and repeat too many changes.
+/// False if `snapshot` is so old that a view would revert and repeat too many changes.
 bool is_recent_snapshot(const Context& context, Timestamp snapshot);
 
 struct ViewResult {
@@ -59,9 +59,9 @@ class ViewRead {
   /// The snapshot of its round. A later one is as good, unless `snapshot` is set.
   Timestamp min_timestamp;
   ScanTiming timing;
-  /// The loads for which it has waited, and the rounds.
+  /// Those for which it has waited.
   uint32_t load_count = 0;
-  uint32_t round_count = 0;
+  uint32_t private_step_count = 0;
   /// It has started the load of its slice before its round.
   bool is_preloaded = false;
   /// Shared by the reads of one view.

@@ -20,6 +20,8 @@ struct LoadResult {
 
 struct ViewScan {
   std::shared_ptr<const exec::ViewPlan> plan;
+  /// If set, the view applies it before the scan, and reverts it afterwards.
+  std::shared_ptr<FeedStep> private_step;
   // The outputs.
   exec::ViewAnswer answer;
   std::vector<exec::ViewLoad> loads;

@@ -13,6 +13,12 @@ namespace {
 constexpr uint64_t kSpareRowCount = 8;
 constexpr uint64_t kMaxDepth = 2048;
 
+/// A load that fails with this says nothing about the other slices.
+bool is_overload_error(ErrorCode code) {
+  return code == ErrorCode::kResourceExhausted || code == ErrorCode::kTimedOut ||
+         code == ErrorCode::kSnapshotTooOld;
+}
+
 }  // namespace
 
 FirstRowsView::FirstRowsView(const ViewPlan& plan, const ViewOptions& options)
@@ -143,9 +149,13 @@ void FirstRowsView::load_slice(Slice& slice, const ViewPlan& plan,
 }
 
 Result<void> FirstRowsView::finish_load(uint64_t load_id, Result<ColumnBatch> rows) {
-  if (!rows) return std::unexpected(rows.error());
+  if (!rows && !is_overload_error(rows.error().code)) return std::unexpected(rows.error());
   const auto entry = slices_by_load_id_.extract(load_id);
   if (!entry) return {};
+  if (!rows) {
+    remove_slice(entry.mapped());
+    return {};
+  }
   Slice& slice = *entry.mapped();
   slice.load_id = 0;
   const bool is_complete = rows->row_count < slice.depth;
@@ -169,14 +179,15 @@ void FirstRowsView::account_slice(Slice& slice) {
   size_bytes_ += size_bytes - std::exchange(slice.size_bytes, size_bytes);
 }
 
+void FirstRowsView::remove_slice(SliceList::iterator slice) {
+  size_bytes_ -= slice->size_bytes;
+  slices_by_key_.erase(slice->key);
+  slices_by_load_id_.erase(slice->load_id);
+  slices_.erase(slice);
+}
+
 void FirstRowsView::evict_slices() {
-  while (size_bytes_ > memory_limit_bytes_) {
-    const Slice& slice = slices_.front();
-    size_bytes_ -= slice.size_bytes;
-    slices_by_key_.erase(slice.key);
-    slices_by_load_id_.erase(slice.load_id);
-    slices_.pop_front();
-  }
+  while (size_bytes_ > memory_limit_bytes_) remove_slice(slices_.begin());
 }
 
 }  // namespace nyala::exec

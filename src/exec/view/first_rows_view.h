@@ -51,6 +51,7 @@ class FirstRowsView final : public View {
                                         std::span<const Bounds> accepted_values) const;
   void load_slice(Slice& slice, const ViewPlan& plan, std::vector<Bounds> accepted_values);
   void account_slice(Slice& slice);
+  void remove_slice(SliceList::iterator slice);
   void evict_slices();
 
   const size_t memory_limit_bytes_;

@@ -286,12 +286,12 @@ TEST_F(ViewTest, catches_up_with_steps_that_have_too_many_rows) {
     EXPECT_EQ(read_totals(round), Totals(1000 - round, 1000 - round + (500 - round) * round));
     EXPECT_EQ(read_first_count(), 1 + round);
     EXPECT_EQ(get_hit_count() - hit_count, 2);
-    // This round leads back, so a later one may overtake it during the catch-up.
+    // Its private step has too many rows too, which costs the views no catch-up.
     EXPECT_EQ(read_totals(round, {.snapshot = snapshot}),
               Totals(1000 - round, 500 + (500 - round) * round));
     if (round % 2 == 0) get_simulation().run_for(2s);
   }
-  EXPECT_GE(get_count(ViewCounter::kGaps), 12);
+  EXPECT_EQ(get_count(ViewCounter::kGaps), 6);
   EXPECT_EQ(get_count(ViewCounter::kFailedCatchUps), 0);
   EXPECT_EQ(get_build_count(), 2);
 }
@@ -388,8 +388,15 @@ TEST_F(ViewTest, serves_an_earlier_snapshot_only_if_it_is_recent) {
   }
   EXPECT_EQ(get_hit_count(), 7);
   get_simulation().run_for(2s);
+  const uint64_t changed_row_count = get_count(ViewCounter::kChangedRows);
   EXPECT_EQ(read_totals(0, {.snapshot = snapshot}), Totals(1000, 1000));
-  EXPECT_EQ(get_hit_count(), 7);
+  EXPECT_EQ(read_totals(), Totals(1010, 2010));
+  EXPECT_EQ(get_hit_count(), 9);
+  // The other views of the feed have not gone back in time.
+  EXPECT_EQ(get_count(ViewCounter::kChangedRows), changed_row_count);
+  get_simulation().run_for(4s);
+  EXPECT_EQ(read_totals(0, {.snapshot = snapshot}), Totals(1000, 1000));
+  EXPECT_EQ(get_hit_count(), 9);
 }
 
 TEST_F(ViewTest, maintains_the_first_rows_of_each_value_of_a_parameter) {
@@ -417,15 +424,14 @@ TEST_F(ViewTest, maintains_the_first_rows_of_each_value_of_a_parameter) {
 TEST_F(ViewTest, loads_the_first_rows_of_a_new_value_during_the_round_of_its_scan) {
   start_filled_cluster();
   increment_rows(500, 1000);
+  const auto make_plan_of = [&](int64_t count) -> ScanPlan {
+    return {.filter = make_comparison(kEqual, get_column(kCountColumn), count),
+            .projections = {get_column(kKeyColumn)},
+            .sort_keys = {{0}},
+            .limit = 1};
+  };
   const auto read_first_key = [&](int64_t count) {
-    return check_ok(
-               collect_rows({.filter = make_comparison(kEqual, get_column(kCountColumn), count),
-                             .projections = {get_column(kKeyColumn)},
-                             .sort_keys = {{0}},
-                             .limit = 1}))
-        .batches.at(0)
-        .columns[0]
-        .get_int64(0);
+    return check_ok(collect_rows(make_plan_of(count))).batches.at(0).columns[0].get_int64(0);
   };
   while (get_hit_count() == 0) ASSERT_EQ(read_first_key(1), 0);
   for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_executor_delay(20ms);
@@ -435,6 +441,16 @@ TEST_F(ViewTest, loads_the_first_rows_of_a_new_value_during_the_round_of_its_sca
   EXPECT_EQ(read_first_key(2), 7);
   EXPECT_LT(get_time() - start_time, 30ms);
   EXPECT_EQ(get_hit_count(), 2);
+
+  // A load that times out leaves the other values in the view.
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(true);
+  EXPECT_EQ(get_error_code(collect_rows(make_plan_of(3))), ErrorCode::kTimedOut);
+  get_simulation().run_for(15s);
+  for (SimulatedNode& node : cluster_->get_tservers()) node.get_machine().set_paused(false);
+  get_simulation().run_for(5s);
+  EXPECT_EQ(read_first_key(2), 7);
+  EXPECT_EQ(get_hit_count(), 3);
+  EXPECT_EQ(get_build_count(), 1);
 }
 
 TEST_F(ViewTest, builds_the_view_of_an_indexed_aggregate_early_only_at_a_high_rate) {
