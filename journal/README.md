@@ -48,6 +48,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Resuming without lost voters or a missing machine](design/fewer-operator-steps.md)
 - [When tablets flush](design/flush-scheduling.md)
 - [What a server does without disk space](design/full-disks.md)
+- [Cold lookups and feedback loops at full size](design/full-size-reads.md)
 - [One catalog on every gateway](design/gateway-fence.md)
 - [The gateway's dispatchers and contexts](design/gateway-hooks-and-contexts.md)
 - [Watching and draining gateways](design/gateway-monitoring.md)

@@ -15,6 +15,6 @@ and turns a bound in time into a least timestamp. No clock of another machine an
 | The session's own writes | No snapshot whose fetch began before the write ended | The commit timestamp: a write with an unknown outcome or a unique violation has none, and has observed rows |
 | DDL | No snapshot whose fetch began before the session first saw the present catalog | The checks of historical reads, which reject the query. Without either, a role could read rows that were deleted before its grant |
 | The gateway's fence | Each statement still confirms its catalog, by one fetch from the timestamp voters | Taking the old fetch as that confirmation: a revocation could then take effect late on an evicted gateway |
-| A statement with several scans | The latest snapshot | A stale one for all: a view is at one step at a time, so each such statement would need a round back in time, or else read the tablets |
+| A statement with several scans | One of the session's own recent fetches. A view reads a [private step](full-size-reads.md) to it, which waits for no write | The last step of one table's feed: the view has left it by the time the other tables are read |
 
 The session of a gateway and its scan coordinator are different clients. The session passes a duration and a least timestamp, and the coordinator counts that duration from its later arrival.

@@ -267,6 +267,23 @@ OperationId Client::get_latest_snapshot(std::span<const SnapshotTarget> targets,
       });
 }
 
+std::optional<Snapshot> Client::find_stale_snapshot(std::span<const TableHandle> tables,
+                                                    Duration max_staleness,
+                                                    Timestamp min_timestamp) {
+  for (const TableHandle& table : tables) {
+    if (!context_->router.check_cluster(*table)) return std::nullopt;
+    const Table& newest = *context_->router.resolve_table(table)->table;
+    min_timestamp = std::max({min_timestamp, newest.earliest_snapshot, newest.name_reuse_time});
+  }
+  client_internal::RecentSnapshots& recent = context_->timestamps.get_recent_snapshots();
+  const auto bound = recent.make_bound(max_staleness, min_timestamp);
+  const auto issued = bound ? recent.choose_snapshot(*bound) : std::nullopt;
+  if (!issued) return std::nullopt;
+  recent.record_read(issued->timestamp);
+  return Snapshot{.timestamp = issued->timestamp,
+                  .issued = std::make_shared<IssuedTimestamp>(*issued)};
+}
+
 OperationId Client::confirm_generation(const TableHandle& table, Callback<void> on_result) {
   return context_->operations.start_operation(std::move(on_result), [&](Callback<void> on_done) {
     context_->router.resolve_table(table);

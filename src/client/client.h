@@ -182,6 +182,10 @@ class Client {
   /// not confirm a range that the client has yet to learn of; see Snapshot::confirmed_tablets.
   OperationId get_latest_snapshot(std::span<const SnapshotTarget> targets,
                                   Callback<Snapshot> on_result);
+  /// Returns a snapshot for several scans as ScanOptions::max_staleness chooses one, if the client
+  /// knows any. A scan at it gives kSnapshotTooOld if its table has been truncated since.
+  std::optional<Snapshot> find_stale_snapshot(std::span<const TableHandle> tables,
+                                              Duration max_staleness, Timestamp min_timestamp = {});
   /// Has the timestamp tablet confirm the gateway's generation. The servers of `table` name its
   /// voters. Errors: kStaleCatalog, kTimedOut.
   OperationId confirm_generation(const TableHandle& table, Callback<void> on_result);

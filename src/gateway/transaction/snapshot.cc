@@ -246,13 +246,40 @@ void check_snapshot_access(const SharedSnapshot& shared) {
   }
 }
 
-void take_statement_snapshot(QuerySnapshot& statement) {
+/// True if nothing that the transaction writes or locks can depend on the rows of `statement`.
+bool may_read_stale_rows(const EState* statement) {
+  const PlannedStmt* planned = statement->es_plannedstmt;
+  return planned->commandType == CMD_SELECT && !planned->hasModifyingCTE &&
+         planned->rowMarks == NIL && (XactReadOnly || !IsTransactionBlock()) &&
+         ActivePortal != nullptr && ActivePortal->commandTag == CMDTAG_SELECT &&
+         std::ranges::count_if(list_statement_contexts(), &StatementContext::running_query) <= 1;
+}
+
+/// Returns zero unless the running `statement` may read a stale snapshot. One from before a change
+/// of the catalog could show a role rows that it never could read.
+Duration choose_max_staleness(const EState* statement) {
+  if (get_settings().max_staleness_ms == 0 || !may_read_stale_rows(statement)) return {};
+  SnapshotHistory& history = get_history();
+  const auto now = std::chrono::steady_clock::now();
+  if (std::exchange(history.invalidation_count, SharedInvalidMessageCounter) !=
+      SharedInvalidMessageCounter) {
+    history.invalidation_time = now;
+  }
+  return std::min<Duration>(std::chrono::milliseconds(get_settings().max_staleness_ms),
+                            now - history.invalidation_time);
+}
+
+void take_statement_snapshot(QuerySnapshot& statement, Duration max_staleness = {}) {
   if (statement.is_leased) return;
   SharedSnapshot& shared = *statement.shared;
   const bool is_new = !shared.snapshot;
   if (!shared.snapshot && statement.needs_all_tables) {
     confirm_available_tables(shared, statement.tables);
     if (statement.shared == get_snapshots().current) lease_locked_tables();
+  }
+  if (!shared.snapshot && max_staleness != Duration() && !statement.covers_updated_rows) {
+    shared.snapshot = get_backend_client().get_async_client().find_stale_snapshot(
+        statement.tables, max_staleness, get_session_context().last_commit_timestamp);
   }
   if (!shared.snapshot) confirm_snapshot(shared, statement.tables, statement.covers_updated_rows);
   if (is_new) check_snapshot_access(shared);
@@ -392,28 +419,6 @@ void check_historical_query(const QueryDesc* query) {
   const QuerySnapshot* statement = find_statement(query->estate);
   if (statement != nullptr && OidIsValid(statement->shared->chooser_id))
     check_pending_access(query->plannedstmt, statement->shared->chooser_id);
-}
-
-/// True if nothing that the transaction writes or locks can depend on the rows of `statement`.
-bool may_read_stale_rows(const EState* statement) {
-  const PlannedStmt* planned = statement->es_plannedstmt;
-  return planned->commandType == CMD_SELECT && !planned->hasModifyingCTE &&
-         planned->rowMarks == NIL && (XactReadOnly || !IsTransactionBlock()) &&
-         ActivePortal != nullptr && ActivePortal->commandTag == CMDTAG_SELECT &&
-         std::ranges::count_if(list_statement_contexts(), &StatementContext::running_query) <= 1;
-}
-
-/// A snapshot from before a change of the catalog could show a role rows that it never could read.
-void allow_stale_snapshot(ScanOptions& options) {
-  SnapshotHistory& history = get_history();
-  const auto now = std::chrono::steady_clock::now();
-  if (std::exchange(history.invalidation_count, SharedInvalidMessageCounter) !=
-      SharedInvalidMessageCounter) {
-    history.invalidation_time = now;
-  }
-  options.max_staleness = std::min<Duration>(
-      std::chrono::milliseconds(get_settings().max_staleness_ms), now - history.invalidation_time);
-  options.min_timestamp = get_session_context().last_commit_timestamp;
 }
 
 /// True while a cursor's portal starts. Time may pass before its first fetch.
@@ -570,7 +575,7 @@ std::optional<Snapshot> get_scan_snapshot(EState* statement) {
   QuerySnapshot& state = get_statement(statement);
   SharedSnapshot& shared = *state.shared;
   if (!state.has_single_scan || state.needs_all_tables || shared.is_adopted) {
-    take_statement_snapshot(state);
+    take_statement_snapshot(state, choose_max_staleness(statement));
   }
   if (!shared.snapshot) return std::nullopt;
   set_last_timestamp(shared.snapshot->timestamp);
@@ -581,7 +586,7 @@ std::optional<Snapshot> get_scan_snapshot(EState* statement) {
 }
 
 Snapshot get_leased_snapshot(EState* statement) {
-  take_statement_snapshot(get_statement(statement));
+  take_statement_snapshot(get_statement(statement), choose_max_staleness(statement));
   return *get_scan_snapshot(statement);
 }
 
@@ -604,8 +609,9 @@ Timestamp find_statement_timestamp(EState* statement) {
 void set_snapshot_options(EState* statement, ScanOptions& options) {
   options.is_snapshot_leased = get_statement(statement).is_leased;
   options.is_incremental = get_statement_context().snapshot_scope.is_incremental;
-  if (get_settings().max_staleness_ms != 0 && !options.snapshot && may_read_stale_rows(statement))
-    allow_stale_snapshot(options);
+  if (options.snapshot) return;
+  options.max_staleness = choose_max_staleness(statement);
+  options.min_timestamp = get_session_context().last_commit_timestamp;
 }
 
 std::string explain_expired_snapshot(EState* statement) {

@@ -4,7 +4,7 @@
 // functions do, and so does a transaction above READ COMMITTED. It is nyala.snapshot_timestamp if
 // that is set, and otherwise the latest. It is taken by the first scan that needs it, when a cursor
 // is opened, or at the first query of a transaction block above READ COMMITTED. With
-// nyala.max_staleness, the only scan of a query may choose an earlier one.
+// nyala.max_staleness, a query that only reads may take an earlier one.
 //
 // A snapshot is leased only for the tables that have been used or locked under it.
 //

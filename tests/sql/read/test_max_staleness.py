@@ -9,6 +9,8 @@ from cluster_control import wait_until
 from sql.write_comparison import fetch_rows
 
 QUERY = "SELECT min(value) FROM counters"
+# It is NULL if the tables are read at different snapshots.
+JOIN = "SELECT min(a.value) FROM counters a JOIN copies b USING (id, value)"
 
 
 class Counters:
@@ -48,8 +50,8 @@ def counters(open_session):
 
 @pytest.mark.parametrize(
     "query",
-    [QUERY, "SELECT value FROM counters WHERE id = 3", "SELECT value FROM counters"],
-    ids=["aggregate", "key", "stream"],
+    [QUERY, "SELECT value FROM counters WHERE id = 3", "SELECT value FROM counters", JOIN],
+    ids=["aggregate", "key", "stream", "join"],
 )
 def test_query_misses_only_commits_within_the_bound(counters, query):
     counters.miss_commit(query)
@@ -97,9 +99,6 @@ def test_other_statements_read_the_latest_snapshot(counters):
         counters.reader.execute(statement)
         deleted_rows = fetch_rows(counters.writer, "DELETE FROM results RETURNING value")
         assert deleted_rows == [(counters.value,)], statement
-    counters.miss_commit()
-    join = "SELECT min(least(a.value, b.value)) FROM counters a JOIN copies b USING (id)"
-    assert counters.read_value(join) == counters.value
     for begin in ("BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY"):
         counters.miss_commit()
         counters.reader.execute(begin)
@@ -122,10 +121,14 @@ def test_new_privilege_shows_no_earlier_row(counters, schema_name):
         counters.read_value()
 
 
-def test_query_follows_a_truncation_at_once(counters):
-    counters.miss_commit()
+@pytest.mark.parametrize("query", [QUERY, JOIN], ids=["aggregate", "join"])
+def test_query_follows_own_writes_and_a_truncation_at_once(counters, query):
+    counters.miss_commit(query)
+    counters.reader.execute("DELETE FROM copies WHERE id = 1")
+    assert counters.read_value(query) == counters.value
+    counters.miss_commit(query)
     counters.writer.execute("TRUNCATE counters")
-    assert counters.read_value() is None
+    assert counters.read_value(query) is None
 
 
 def test_negative_bound_is_rejected(session):
