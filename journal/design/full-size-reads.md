@@ -29,11 +29,26 @@ Counts from the tests of each change, with a full cache. The first two earlier f
 Three local servers had 1.27 GB of data each under a limit of 1.5 GB, near the ratio of `full`. With 300 dashboard and 1,500 portal queries a second and 12,000 upserts, one of them then made 85 file reads a second,
 of which 7 were index chunks. That is one run on a busy machine, with checked answers. The previous build was not run on it.
 
+## The next run
+
+On 60 machines with the first two changes, the median server read 4 index chunks and 137 file ranges a second under 1,000 portal queries a second. The limit was then the slowest server.
+Its lookups waited 100 to 300 ms for a thread, on a machine that lost 40% of its CPU time or led 75 to 100 tablets, while the median one was 45% idle. A load cost about 2 ms on each server, mostly in cache misses.
+
+Every replica has the lookups' pages cached, so the client now estimates each server's queue from its responses, and passes a leader's tablets to followers with much shorter ones.
+In the simulator, a leader whose tasks wait 40 ms then delays two rounds of lookups, and the next five take under 20 ms each.
+The first version compared two estimates of one kind, whose noise moved tablets in a general overload too. It now compares the leader's repeated wait with the follower's peak. **This was not run on 60 machines before it landed.**
+
+| Next step | Estimate |
+|---|---|
+| Copy only the columns of the filter and the sort for all located rows, and the others for the first rows | 3/7 of the row prefetches, which are the largest function at a tenth of the scans' time |
+| Rank the blocks of a rowset in one hold of the store's mutex, instead of one per block | A twentieth |
+| One pass per tablet for all plans of a batch | Nothing at this rate, where a gateway has one load per two rounds |
+
 ## Rejected
 
 | Option | Why not |
 |---|---|
-| Sending loads to a fixed replica | It would need a third of the cache, but all replicas' indexes and columns fit, at about 4 GB. Leaders are also placed on the machines that answer fastest |
+| Sending loads to a fixed replica | It would need a third of the cache, but all replicas' indexes and columns fit, at about 4 GB. A fixed replica can be the slowest machine |
 | Loading many slices in one request | They already share a request per server and round |
 | A second copy of the rows, so that a cold row takes one read | It doubles the disk and the writes. **A cold row still takes a read per column,** in one batch |
 

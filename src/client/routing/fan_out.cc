@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "client/context.h"
+#include "common/random.h"
 
 namespace nyala::client_internal {
 namespace {
@@ -74,6 +75,28 @@ RemoteServer& FanOut::choose_server(uint32_t position) {
   return context_.router.is_bypassed(tablet, first) ? *tablet.leader : first;
 }
 
+RemoteServer& FanOut::choose_by_queue(const RemoteTablet& tablet, MonotonicTime now) const {
+  constexpr uint64_t kShareCount = 64;
+  const Duration leader_wait = tablet.leader->lookup_queue.get_sustained_wait(now);
+  if (leader_wait <= QueueEstimate::kMinGain) return *tablet.leader;
+  // The same tablets move each time, so that their followers' pages stay in the processor's caches.
+  const uint64_t hash = Random(tablet.id.value).draw_uint64();
+  const double threshold = static_cast<double>(hash % kShareCount) / kShareCount;
+  for (size_t step = 0; step < tablet.replicas.size(); ++step) {
+    RemoteServer& replica = *tablet.replicas[(hash / kShareCount + step) % tablet.replicas.size()];
+    if (replica.lookup_queue.choose_moved_share(leader_wait, now) > threshold &&
+        !context_.servers.is_avoided(replica) && !context_.router.is_bypassed(tablet, replica)) {
+      return replica;
+    }
+  }
+  return *tablet.leader;
+}
+
+void FanOut::record_queue_wait(Duration wait) const {
+  if (options_.balances_queues)
+    current_call_->server->lookup_queue.record_wait(wait, context_.scheduler.get_time());
+}
+
 void FanOut::send_calls(std::span<const uint32_t> positions) {
   const MonotonicTime now = context_.scheduler.get_time();
   const uint32_t first_call_id = last_call_id_ + 1;
@@ -101,6 +124,10 @@ void FanOut::send_calls(std::span<const uint32_t> positions) {
       server = &choose_server(position);
       targets[server->index].gets_first_attempts =
           options_.routing == Routing::kLeaderFirst && !context_.servers.is_avoided(*server);
+    }
+    if (options_.balances_queues && options_.routing == Routing::kLeaderFirst &&
+        progress.attempt_count == 0 && server == tablet.leader) {
+      server = &choose_by_queue(tablet, now);
     }
     auto& [call_id, call, _] = targets[server->index];
     if (call == nullptr) {

@@ -57,6 +57,9 @@ struct FanOutOptions {
   /// A decrease of TabletError::retry_delay shows progress, and restarts the backoff.
   bool waits_in_queue = false;
   SplitHandling split_handling = SplitHandling::kFail;
+  /// For index lookups, which every replica keeps cached. With kLeaderFirst, a leader whose
+  /// RemoteServer::lookup_queue is long passes tablets to followers with shorter ones.
+  bool balances_queues = false;
 };
 
 /// A subclass encodes requests and consumes responses. Invariant: claim_tablets succeeds exactly
@@ -86,6 +89,8 @@ class FanOut {
   /// Requires a tablet that the current call has claimed.
   uint32_t get_position(TabletId id) { return *find_position(id); }
   std::span<const uint32_t> get_current_positions() const { return current_call_->positions; }
+  /// Call it with what the current response says of the wait before its work.
+  void record_queue_wait(Duration wait) const;
   const Address& get_current_address() const { return current_call_->server->address; }
   /// Both count from start_calls.
   Duration get_current_call_start() const { return current_call_->start_time - start_time_; }
@@ -129,6 +134,7 @@ class FanOut {
   };
 
   RemoteServer& choose_server(uint32_t position);
+  RemoteServer& choose_by_queue(const RemoteTablet& tablet, MonotonicTime now) const;
   void send_calls(std::span<const uint32_t> positions);
   void finish_call(uint32_t call_id, const Result<SharedBytes>& response);
   Result<void> account_for_tablets(uint32_t call_id, const Call& call,

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "client/routing/avoidance_table.h"
+#include "client/routing/queue_estimate.h"
 #include "client/routing/silence_detector.h"
 #include "client/scheduler.h"
 #include "client/snapshot/cluster_clock.h"
@@ -37,6 +38,7 @@ struct RemoteServer {
   /// Since the last poll, it has received a read or has been avoided.
   mutable bool needs_poll = false;
   uint64_t disconnect_count = 0;
+  QueueEstimate lookup_queue;
   ServerAvoidance private_avoidance;
   /// Points into the AvoidanceTable instead, if there is one.
   ServerAvoidance* avoidance = &private_avoidance;

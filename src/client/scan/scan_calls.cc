@@ -13,6 +13,9 @@ namespace {
 constexpr std::array kSplitFollowingMethods{kScanMethod, kScanBatchMethod, kBuildViewMethod,
                                             kReadChangesMethod};
 
+/// A follower usually needs less to learn from its leader that a snapshot is safe.
+constexpr Duration kMaxLag = std::chrono::milliseconds(50);
+
 Routing choose_routing(const ReadSettings& settings) {
   if (settings.snapshot_mode != SnapshotMode::kAtTimestamp) return Routing::kLeaderOnce;
   return settings.replica_preference == ReplicaPreference::kLeader ? Routing::kLeaderFirst
@@ -40,7 +43,9 @@ ReadFanOut::ReadFanOut(Context& context, RpcMethod method, std::vector<RemoteTab
               .split_handling = std::ranges::contains(kSplitFollowingMethods, method) &&
                                         settings.snapshot_mode == SnapshotMode::kAtTimestamp
                                     ? SplitHandling::kFollow
-                                    : SplitHandling::kFail}),
+                                    : SplitHandling::kFail,
+              .balances_queues = (method == kScanMethod || method == kScanBatchMethod) &&
+                                 settings.plan->uses_index()}),
       settings_(settings) {}
 
 ScanRequest ReadFanOut::make_request(std::span<const uint32_t> positions, Duration timeout) const {
@@ -89,6 +94,9 @@ Result<std::vector<TabletError>> PartialResultRead::handle_response(
   if (is_claimed && !response.covered_tablets.empty()) {
     RETURN_IF_ERROR(accept_timestamp(response.snapshot));
     record_timing(response);
+    // A follower that lags is no better than a leader with a queue.
+    const bool is_lagging = !response.other_leaders.empty() && response.snapshot_wait > kMaxLag;
+    record_queue_wait(response.queue_wait + (is_lagging ? response.snapshot_wait : Duration()));
     for (const auto& [tablet_id, address] : response.other_leaders) {
       if (const std::optional<uint32_t> position = find_position(tablet_id)) {
         context_.router.observe_leader(*get_tablet_set().tablets[*position], address);

@@ -71,6 +71,25 @@ TEST_F(ScanBatchTest, concurrent_lookups_take_the_calls_of_one) {
             cluster_options_.tserver_count);
 }
 
+TEST_F(ScanBatchTest, lookups_leave_a_leader_with_a_long_queue_until_that_is_short_again) {
+  load_table();
+  const auto measure_lookups = [&] {
+    const MonotonicTime start_time = get_time();
+    start_rare_lookups();
+    check_rare_lookups();
+    return get_time() - start_time;
+  };
+  const auto count_lookup_calls = [&] { return count_calls([&] { measure_lookups(); }); };
+  const uint64_t call_count = count_lookup_calls();
+  SimulatedNode& leader = find_leader(0);
+  leader.get_machine().set_executor_delay(40ms);
+  for (int round = 0; round < 2; ++round) EXPECT_GE(measure_lookups(), 40ms);
+  for (int round = 0; round < 5; ++round) EXPECT_LT(measure_lookups(), 20ms);
+  leader.get_machine().set_executor_delay(0ms);
+  get_simulation().run_for(2s);
+  EXPECT_GE(count_lookup_calls(), call_count);
+}
+
 TEST_F(ScanBatchTest, slow_rounds_are_fewer) {
   cluster_options_.tserver_count = 12;
   load_table(48);
