@@ -50,3 +50,5 @@ The scans with many groups spend 20 to 60% on scalar updates of arrays that exce
 | Use the slot of a dense index as the group, without the array between them | 20% of `top_customers`, 10% of `late_by_hour`. Accumulators would need to ignore empty groups |
 | Take all pages and statistics of a block in one hold of the store's mutex | 8% |
 | Profile-guided or link-time optimization of `src/exec` | Unknown. It addresses the diffuse half |
+
+A later profile of three real servers, with the uncached mix, was as flat: no kernel had over 3.3%, and the kernels' dispatch, which issues the prefetches, had about 7%. None of these steps was built.

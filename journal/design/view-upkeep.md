@@ -54,6 +54,9 @@ The 16 recomputed answers were right.
 A step now has the unchanged values of an updated row once. The dashboard's columns should so fall from about 200 to 100 bytes per row, which no run has compared.
 The highest rates of few and of many panels, with or without a tight memory limit, were **not measured**, nor was a query's latency beside a large update or after a restart.
 
+A later run had 200 panels at 1,000 queries/s and 100,000 upserts/s, on a busy machine. The views' tasks took 1.3 cores, and the gateway's loops 0.35. A seventh of that merged the candidates of extremes,
+which now insert a few changes by binary search. That gain was not measured.
+
 ## Wrong guesses
 
 - **A fence record changes only in a recovery.** A test of splits showed otherwise. The recovery that tablets' epochs miss creates a split's successor again, and abandons a server, so servers now count those.
@@ -69,5 +72,4 @@ The highest rates of few and of many panels, with or without a tight memory limi
 | A deleted old row makes a round load all columns of the feed, also those of views whose windows exclude it | Send each column's bound with the round. A margin must then refuse values below that |
 | Any schema change ends a feed, also a new index or tablet count | Carry over the views whose columns keep their types |
 | A rare plan needs four scans after a gateway's restart | Admit a plan by the time of its first scan |
-| A scan at a given snapshot just before a gap makes all views catch up backward and forward | Let it read the tablets |
 | The [three open findings](../results/review-of-the-read-path.md#open) of the review | |
