@@ -332,7 +332,9 @@ bool Tablet::admit_slice() {
       delay_chunk_write();
     if ((is_background && chunk_delay_lifetime_) ||
         (has_long_work_ && !continues_slice && !owner_.admit_long_slice(*this))) {
-      if (is_delivery_suspended_ || !has_waiting_entries()) return false;
+      // The holders of all slots may be in the same dry run, and wait for this tablet's abort.
+      const bool is_aborted = state_.get_transactions().is_dry_run_aborted();
+      if ((is_delivery_suspended_ && !is_aborted) || !has_waiting_entries()) return false;
       admits_long_work = false;
     }
   }

@@ -413,7 +413,7 @@ Result<bool> TransactionTable::compute_vote(const Step& step, const Work& work,
                                             TransactionReply& reply) {
   if (!step.command.holds_rejected_work)
     return verify_work(step.context, work, step.timestamp, reply);
-  if (abort_search_ != nullptr && abort_search_->has_found_abort()) {
+  if (is_dry_run_aborted()) {
     reply.error =
         Error{ErrorCode::kTransactionFenced, "the transaction was aborted during its dry run"};
   } else if (work.body.is_discarded()) {

@@ -120,6 +120,10 @@ class TransactionTable {
   LogIndex get_abort_search_index() const {
     return abort_search_ != nullptr ? abort_search_->get_next_index() : LogIndex{};
   }
+  /// True if the next apply ends the unfinished prepare without a further slice of its dry run.
+  bool is_dry_run_aborted() const {
+    return abort_search_ != nullptr && abort_search_->has_found_abort();
+  }
   /// Makes the unfinished prepare vote no if `later_entries`, which must be committed, abort it.
   /// Only the replies to its steps then differ between replicas. Does not block.
   void skip_aborted_dry_run(std::span<const LogEntry> later_entries) {

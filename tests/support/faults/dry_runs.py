@@ -5,6 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 import nyala
 from cluster_control import wait_until
 
+DRY_RUN_MESSAGE = "checking or executing a large transaction"
+
 
 def try_upsert(cluster, key):
     """Returns the error message, or None."""
@@ -22,8 +24,16 @@ def is_in_dry_run(cluster):
     if message is None:
         return False
     # The dry run of staged rows delays only the writes to their interval.
-    return "checking or executing a large transaction" in message or (
+    return DRY_RUN_MESSAGE in message or (
         try_upsert(cluster, 0) is None and try_upsert(cluster, 300_000) is not None
+    )
+
+
+def make_slow_increment(first_id, last_id, suffix_length=10_000):
+    return (
+        f"INSERT INTO notes SELECT generate_series({first_id}, {last_id}) "
+        "ON CONFLICT (id) DO UPDATE SET tag = notes.tag + 1 "
+        f"WHERE notes.body || '{'x' * suffix_length}' NOT LIKE '%{'x_' * 500}y%'"
     )
 
 
@@ -34,12 +44,8 @@ def interrupt_dry_run(cluster, session, tablet_count, interrupt):
         f"WITH (tablets = {tablet_count})"
     )
     session.execute("INSERT INTO notes SELECT generate_series(1, 600000), 'a', 0")
-    statement = (
-        "INSERT INTO notes SELECT generate_series(1, 600000) ON CONFLICT (id) DO UPDATE "
-        f"SET tag = notes.tag + 1 WHERE notes.body || '{'x' * 10_000}' NOT LIKE '%{'x_' * 500}y%'"
-    )
     with ThreadPoolExecutor(1) as pool:
-        commit = pool.submit(session.execute, statement)
+        commit = pool.submit(session.execute, make_slow_increment(1, 600_000))
         try:
             wait_until(lambda: is_in_dry_run(cluster))
         finally:
