@@ -118,6 +118,7 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [Resource groups](design/resource-groups.md)
 - [Responses in parts](design/response-parts.md)
 - [Resuming a copy after a restart](design/resumable-copies.md)
+- [Automatic ranges and retention](design/retention.md)
 - [Retry records](design/retry-records.md)
 - [Expressions over the stored row](design/row-programs.md)
 - [The size limit of a stored row](design/row-size-limit.md)

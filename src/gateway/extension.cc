@@ -8,6 +8,7 @@
 #include "gateway/monitoring/status_worker.h"
 #include "gateway/read/planner/read_planner.h"
 #include "gateway/read/statistics_worker.h"
+#include "gateway/retention/retention_worker.h"
 #include "gateway/shared_client_worker.h"
 #include "gateway/shared_state.h"
 #include "gateway/transaction/gateway_transaction.h"
@@ -41,6 +42,7 @@ void _PG_init() {
   nyala::register_catalog_worker();
   nyala::register_replay_watchdog();
   nyala::register_status_worker();
+  nyala::register_retention_worker();
 }
 
 }  // extern "C"

@@ -45,6 +45,7 @@ void ClusterView::apply_heartbeat(const pb::HeartbeatRequest& request) {
       request.is_full_report() ||
       (server.has_full_report && is_same_incarnation && request.sequence() == server.sequence + 1);
   server.previous_heartbeat_time = std::exchange(server.heartbeat_time, now_);
+  server.wall_time = std::chrono::microseconds(request.wall_time_us());
   server.is_disk_full = request.is_disk_full();
   server.rejects_replicas = request.rejects_replicas();
   server.slow_start_time =

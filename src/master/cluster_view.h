@@ -95,6 +95,8 @@ struct ServerView {
   std::optional<MonotonicTime> heartbeat_time;
   /// The last heartbeat was sent after this time, however long it was delayed.
   std::optional<MonotonicTime> previous_heartbeat_time;
+  /// Its machine's own clock in that heartbeat, or 0.
+  std::chrono::microseconds wall_time{};
   /// When it last became live.
   MonotonicTime arrival_time;
   uint64_t incarnation = 0;
@@ -155,6 +157,9 @@ class ClusterView {
 
   /// Requires that the request's incarnation is the registered one.
   void apply_heartbeat(const pb::HeartbeatRequest& request);
+  /// From now on, the servers are asked for ServerView::wall_time.
+  void request_wall_times() { needs_wall_times_ = true; }
+  bool needs_wall_times() const { return needs_wall_times_; }
   void apply_gateway_report(const pb::ReportGatewayRequest& report);
   /// Adds a gateway that has reported to an earlier leader.
   void add_unresponsive_gateway(const std::string& address) {
@@ -241,6 +246,7 @@ class ClusterView {
   MonotonicTime arrival_time_;
   MonotonicTime heartbeat_time_;
   Timestamp timestamp_;
+  bool needs_wall_times_ = false;
   IndexedMap<ServerId, ServerView> servers_;
   IndexedMap<TabletId, TabletView> tablets_;
   std::vector<TabletId> changed_tablet_ids_;

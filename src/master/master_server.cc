@@ -13,6 +13,7 @@
 #include "master/console/console.h"
 #include "master/console/history_store.h"
 #include "master/gateway/ddl_queue.h"
+#include "master/membership/majority_clock.h"
 #include "master/membership/master_disk_check.h"
 #include "master/membership/master_group.h"
 #include "master/membership/server_service.h"
@@ -112,6 +113,7 @@ class MasterServer final : public Server {
           master_group(core, gate, replica),
           consumer_service(gate, replica),
           import_service(gate, replica),
+          majority_clock_service(gate, replica, coordinator),
           producer_service(gate, replica, coordinator),
           ddl_queue(core.get_environment().get_loop(), gate, replica),
           table_service(core.get_environment(), gate, replica, coordinator),
@@ -123,6 +125,7 @@ class MasterServer final : public Server {
     MasterGroup master_group;
     ConsumerService consumer_service;
     ImportService import_service;
+    MajorityClockService majority_clock_service;
     ProducerService producer_service;
     DdlQueue ddl_queue;
     TableService table_service;

@@ -16,7 +16,10 @@ extern "C" {
 }
 
 extern "C" {
+#include <nodes/miscnodes.h>
+#include <utils/fmgrprotos.h>
 #include <utils/plancache.h>
+#include <utils/timestamp.h>
 }
 
 namespace nyala {
@@ -40,10 +43,31 @@ std::optional<Timestamp> parse_timestamp(std::string_view text) {
   return is_valid ? std::optional(timestamp) : std::nullopt;
 }
 
+/// Returns the last timestamp of the microsecond that a timestamptz denotes.
+std::optional<Timestamp> parse_time(char* text) {
+  ErrorSaveContext errors{.type = T_ErrorSaveContext};
+  Datum value = 0;
+  if (!DirectInputFunctionCallSafe(timestamptz_in, text, InvalidOid, -1,
+                                   reinterpret_cast<Node*>(&errors), &value)) {
+    return std::nullopt;
+  }
+  const Int128 unix_time =
+      DatumGetTimestampTz(value) + Int128{POSTGRES_EPOCH_JDATE - UNIX_EPOCH_JDATE} * USECS_PER_DAY;
+  const Int128 timestamp = (unix_time + 1) * (1 << kLogicalBits) - 1;
+  if (timestamp <= 0 || timestamp > kMaxTimestamp.value) return std::nullopt;
+  return Timestamp{static_cast<uint64_t>(timestamp)};
+}
+
+/// Replaces a time by its timestamp, which depends on no later clock or time zone.
 bool check_snapshot_timestamp(char** text, void** /*extra*/, GucSource /*source*/) {
   if (parse_timestamp(*text)) return true;
+  if (const std::optional<Timestamp> timestamp = parse_time(*text)) {
+    guc_free(*text);
+    *text = guc_strdup(LOG, psprintf(UINT64_FORMAT, timestamp->value));
+    return *text != nullptr;
+  }
   GUC_check_errdetail(
-      "Expected a value of nyala.last_snapshot_timestamp or "
+      "Expected a time, a value of nyala.last_snapshot_timestamp or "
       "nyala.last_commit_timestamp, or 0 for the latest snapshot.");
   return false;
 }

@@ -263,6 +263,13 @@ class Restoration {
            remove_unavailable_objects(table.source, cluster.sql_objects(), keys)) {
         observer_.report_notice(notice);
       }
+      // The retention could delete the very rows for which the table is restored.
+      pb::TableObjects& objects = *table.source.mutable_objects();
+      if (objects.retention_options().empty()) continue;
+      observer_.report_notice(fmt::format(
+          "table \"{}\" gains no ranges and expires no rows until you run ALTER TABLE ... SET ({})",
+          table.name, objects.retention_options()));
+      objects.clear_retention_options();
     }
     return {};
   }

@@ -307,6 +307,7 @@ void ServerService::process_heartbeat(const pb::HeartbeatRequest& request,
       !catalog.is_timestamp_tablet_placed()) {
     coordinator_.schedule_pass();
   }
+  response.set_needs_wall_time(view.needs_wall_times());
   response.set_needs_full_report(!view.get_server(server_id).has_full_report);
   response.set_catalog_version(catalog.get_version());
   response.set_recovery_count(catalog.get_recovery_count());

@@ -152,6 +152,8 @@ void Heartbeater::send_heartbeat() {
     add_statistics(request);
   }
   request.set_is_slow(host.is_slow());
+  if (needs_wall_time_)
+    request.set_wall_time_us(core_.get_environment().get_loop().get_wall_time().count());
   *request.mutable_capacity() = service_.get_capacity();
   add_disk_space(request);
   request.set_rejects_entries(host.is_disk_full());
@@ -334,6 +336,7 @@ void Heartbeater::handle_response(Result<pb::HeartbeatResponse> response) {
   }
   if (response->can_remove_suspect_data()) core_.get_directory().remove_suspect_data();
   needs_full_report_ = response->needs_full_report();
+  needs_wall_time_ = response->needs_wall_time();
   schedule_heartbeat(choose_heartbeat_delay());
 }
 

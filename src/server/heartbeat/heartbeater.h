@@ -69,6 +69,7 @@ class Heartbeater {
   uint64_t retired_id_count_ = 0;
   uint64_t server_list_hash_ = 0;
   bool needs_full_report_ = true;
+  bool needs_wall_time_ = false;
   bool is_master_reachable_ = true;
   bool awaits_timestamp_voters_ = true;
   /// Of the last call of start_heartbeats.

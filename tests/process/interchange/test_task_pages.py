@@ -117,3 +117,27 @@ def test_undoing_a_statement_and_the_loss_of_a_site(free_addresses, create_clust
     wait_until(lambda: session.execute("SELECT to_regclass('shipments')").fetchone()[0])
     assert read_rows(session, "shipments") == format_rows(row_count)
     assert "1 tables in full" in run_shell(new_backup, NEW_D=new_cluster.directory, BACKUP=BACKUP)
+
+
+def test_retention_and_undoing_a_statement_within_the_history_window(create_cluster):
+    cluster = create_cluster(masters=1, tservers=3)
+    session = cluster.open_connection()
+    session.execute(f"""
+        CREATE TABLE shipments (id int PRIMARY KEY, customer_id int, delivered_at timestamptz);
+        INSERT INTO shipments SELECT i, i % 10 FROM generate_series(0, {INITIAL_ROW_COUNT - 1}) i;
+        INSERT INTO shipments SELECT -i, 0, now() - interval '2 years' - i * interval '1 s'
+            FROM generate_series(1, 210000) i
+    """)
+    with insert_shipments(cluster) as ids:
+        for statement in read_code_blocks("retention.md"):
+            session.execute(statement)
+        cluster.kill_nodes("tserver-1")
+        session.execute("INSERT INTO events VALUES (1, now(), 'scanned')")
+        wait_until(lambda: session.execute("SELECT min(id) FROM shipments").fetchone() == (0,))
+        [time] = session.execute("SELECT now()::text").fetchone()
+        session.execute("DELETE FROM shipments WHERE customer_id = 7")
+        command = ["psql", "-v", "ON_ERROR_STOP=1", "-v", f"time={time}", cluster.get_dsn()]
+        script = read_code_blocks("undoing-a-statement.md")[0]
+        subprocess.run(command, input=script, text=True, check=True)
+    rows = read_rows(session, "(SELECT id, customer_id FROM shipments)")
+    assert rows == format_rows(INITIAL_ROW_COUNT + len(ids))

@@ -19,6 +19,7 @@
 #include "gateway/ddl/table/table_rewrite.h"
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/retention/retention_policy.h"
 #include "gateway/transaction/gateway_transaction.h"
 
 extern "C" {
@@ -268,6 +269,28 @@ bool affects_only_new_rows(const AlterTableCmd* command) {
          command->subtype == AT_AddIdentity || command->subtype == AT_SetIdentity;
 }
 
+int count_retention_options(List* option_list) {
+  int count = 0;
+  foreach_node(DefElem, option, option_list) count += is_retention_option(option) ? 1 : 0;
+  return count;
+}
+
+void reset_table_options(Oid relation_id, List* option_list) {
+  if (count_retention_options(option_list) != list_length(option_list)) {
+    throw_unsupported(
+        "range_interval, retention and retention_column are the only table options that can be "
+        "reset");
+  }
+  const RetentionPolicy before =
+      read_retention_policy(OpenRelation(relation_id, NoLock).get_relation());
+  remove_table_options(relation_id, option_list);
+  const RetentionPolicy after =
+      read_retention_policy(OpenRelation(relation_id, NoLock).get_relation());
+  // The retention would then drop ranges by another column.
+  if (before.retention_column && !after.retention_column && after.retention)
+    throw_unsupported("table option \"retention_column\" can be reset only with \"retention\"");
+}
+
 void set_table_options(Oid relation_id, List* option_list) {
   const TableOptions options = parse_table_options(option_list);
   std::vector<pb::TableChange> changes;
@@ -278,12 +301,13 @@ void set_table_options(Oid relation_id, List* option_list) {
     changes.emplace_back().set_set_replication_factor(options.replication_factor);
   }
   if (options.tablet_count != 0) changes.emplace_back().set_set_tablet_count(options.tablet_count);
-  if (std::ssize(changes) != list_length(option_list)) {
+  if (std::ssize(changes) + count_retention_options(option_list) != list_length(option_list)) {
     throw_unsupported(
-        "history_window, replication_factor and tablets are the only table options that can be "
-        "changed");
+        "history_window, replication_factor, tablets, range_interval, retention and "
+        "retention_column are the only table options that can be changed");
   }
   store_table_options(relation_id, option_list);
+  read_retention_policy(OpenRelation(relation_id, NoLock).get_relation());
   for (pb::TableChange& change : changes) {
     record_table_change(relation_id, get_table_name(relation_id), std::move(change));
   }
@@ -297,6 +321,8 @@ void run_table_commands(Oid relation_id, AlterTableStmt* statement,
   foreach_node(AlterTableCmd, command, statement->cmds) {
     if (command->subtype == AT_SetRelOptions) {
       set_table_options(relation_id, castNode(List, command->def));
+    } else if (command->subtype == AT_ResetRelOptions) {
+      reset_table_options(relation_id, castNode(List, command->def));
     } else {
       // The version that logged the statement has accepted it, perhaps under other rules.
       if (!is_catalog_worker()) check_table_command(relation_id, command, is_rewrite);

@@ -19,6 +19,7 @@
 #include "gateway/ddl/table/table_statements.h"
 #include "gateway/postgres/column_types.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/retention/retention_policy.h"
 #include "protocol/sql_rules_message.h"
 
 extern "C" {
@@ -100,8 +101,9 @@ std::vector<KeyRange> define_ranges(Relation relation, const TableOptions& optio
                                           *options.range_column)};
   }
   set_range_attribute(RelationGetRelid(relation), get_attribute_number(column->id));
-  return options.ranges && !is_catalog_worker() ? parse_ranges(*options.ranges, *column)
-                                                : std::vector<KeyRange>();
+  if (is_catalog_worker()) return {};
+  return options.ranges ? parse_ranges(*options.ranges, *column)
+                        : read_retention_policy(relation).list_missing_ranges({}, get_local_time());
 }
 
 /// True for an index that restricts rows, other than the primary key. Requires PostgreSQL mode.
@@ -189,6 +191,7 @@ void check_table_definition(Relation relation) {
   }
   if (pg_call([&] { return has_unenforceable_index(relation); })) reject_unique_constraint();
   if (relation->rd_rel->relhastriggers) reject_foreign_key();
+  read_retention_policy(relation);
 }
 
 void record_created_table(Relation relation, const TableOptions& options,

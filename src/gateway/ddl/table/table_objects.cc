@@ -13,6 +13,7 @@
 #include "gateway/ddl/table/partition_definition.h"
 #include "gateway/ddl/table/table_options.h"
 #include "gateway/postgres/catalog_scan.h"
+#include "gateway/retention/retention_policy.h"
 #include "protocol/master_client.h"
 
 extern "C" {
@@ -75,6 +76,9 @@ void add_table_objects(pb::SqlObjectNames& objects) {
       tables[get_table_name(relation.oid)].set_is_unpopulated_view(true);
     if (relation.relkind == RELKIND_RELATION && !keyed_table_ids.contains(relation.oid))
       add_version_column(relation.oid, tables);
+    if (relation.relkind != RELKIND_RELATION) continue;
+    if (std::string options = format_retention_options(relation.oid); !options.empty())
+      tables[get_table_name(relation.oid)].set_retention_options(std::move(options));
   }
   for (auto& [name, table] : tables) {
     table.set_table_name(name);

@@ -6,6 +6,7 @@
 
 #include "common/limits.h"
 #include "gateway/postgres/error_bridge.h"
+#include "gateway/retention/retention_policy.h"
 
 extern "C" {
 #include <access/reloptions.h>
@@ -70,15 +71,15 @@ List* filter_options(List* options, bool (*is_selected)(const DefElem*)) {
   return selection;
 }
 
-void update_class_options(Oid relation_id, List* options) {
+void update_class_options(Oid relation_id, List* options, bool is_reset) {
   const Relation catalog = table_open(RelationRelationId, RowExclusiveLock);
   const HeapTuple tuple = SearchSysCacheLockedCopy1(RELOID, ObjectIdGetDatum(relation_id));
   bool is_null = false;
   const Datum old_options = SysCacheGetAttr(RELOID, tuple, Anum_pg_class_reloptions, &is_null);
   const int attribute = Anum_pg_class_reloptions;
   const Datum new_options =
-      transformRelOptions(is_null ? 0 : old_options, options, nullptr, nullptr, false, false);
-  is_null = false;
+      transformRelOptions(is_null ? 0 : old_options, options, nullptr, nullptr, false, is_reset);
+  is_null = new_options == 0;
   CatalogTupleUpdate(catalog, &tuple->t_self,
                      heap_modify_tuple_by_cols(tuple, RelationGetDescr(catalog), 1, &attribute,
                                                &new_options, &is_null));
@@ -115,28 +116,36 @@ TableOptions parse_table_options(List* options) {
       parsed.ranges = pg_call([&] { return defGetString(option); });
     } else if (name == "tombstone_retention") {
       parsed.tombstone_retention_ms = parse_duration_ms(option);
-    } else if (name != "version_column" && !is_heap_option(option)) {
+    } else if (name != "version_column" && !is_heap_option(option) &&
+               !is_retention_option(option)) {
       throw_unsupported(
           fmt::format("table option \"{}\" is not supported by Nyala", option->defname),
           "The options are tablets, hash_columns, replication_factor, history_window, "
-          "range_column, "
-          "ranges, version_column and tombstone_retention.");
+          "range_column, ranges, range_interval, retention, retention_column, version_column and "
+          "tombstone_retention.");
     }
   }
   return parsed;
 }
 
 void store_table_options(Oid relation_id, List* options) {
+  check_retention_feature(options);
   options = filter_options(options, is_stored_option);
-  if (options != NIL) pg_call([&] { update_class_options(relation_id, options); });
+  if (options != NIL)
+    pg_call([&] { update_class_options(relation_id, options, /*is_reset=*/false); });
+}
+
+void remove_table_options(Oid relation_id, List* options) {
+  check_retention_feature(options);
+  pg_call([&] { update_class_options(relation_id, options, /*is_reset=*/true); });
 }
 
 List* list_stored_options(Oid relation_id) {
   return pg_call([&] {
-    bool is_null = false;
+    const HeapTuple tuple = SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_id));
+    bool is_null = tuple == nullptr;
     const Datum options =
-        SysCacheGetAttr(RELOID, SearchSysCacheCopy1(RELOID, ObjectIdGetDatum(relation_id)),
-                        Anum_pg_class_reloptions, &is_null);
+        is_null ? 0 : SysCacheGetAttr(RELOID, tuple, Anum_pg_class_reloptions, &is_null);
     return is_null ? NIL : untransformRelOptions(options);
   });
 }

@@ -33,12 +33,14 @@ List* list_heap_options(List* options);
 /// Returns `history_window = '...'` with the nearest value to `window_ms` that SQL accepts.
 std::string make_history_option(uint64_t window_ms);
 
-/// Parses a list of DefElem. Throws for an unknown option or an invalid value.
+/// Parses a list of DefElem. Throws for an unknown option or an invalid value, except that
+/// read_retention_policy parses its own.
 TableOptions parse_table_options(List* options);
 
 /// Adds `options` to those that pg_class holds for the relation.
 void store_table_options(Oid relation_id, List* options);
-/// Returns a list of DefElem.
+void remove_table_options(Oid relation_id, List* options);
+/// Returns a list of DefElem, which is empty if the relation has been dropped.
 List* list_stored_options(Oid relation_id);
 TableOptions read_table_options(Oid relation_id);
 
