@@ -12,6 +12,7 @@
 | A restore reads the newest object first, and writes each key once | Applying the objects in order | A version column skips a row whose version fell after its tombstone had expired, because the replayed deletion leaves a new tombstone. Each row is also written only once |
 | Parquet field IDs | A new base after each change of columns | Adding a column to 20 TB would cost a base |
 | Storage generations show the removed ranges, and the change scan ignores them | A new base after each range drop | Daily retention would have made every daily backup full |
+| After the drop of an unsaved range, column or table, the rest is saved as an *intermediate* manifest, and the next point adds the changes | Starting again; keeping dropped tablets | A base that takes longer than the interval of a [retention](retention.md) would never finish. The next point hides the removed ranges anyway, so their missing rows do not matter |
 | A manifest lists a table's recent objects, and refers to an object with the older ones | A link to the previous manifest | An expiry would have to keep manifests that cannot be restored. A restore would make one request per point |
 | One `PROGRESS` object, replaced at most each second | A receipt per part | A continuous backup would double its requests |
 | Random names below `point-SNAPSHOT/` | A lock or a conditional write | Arrow has neither for S3. Two writers now waste work, and damage nothing |
@@ -33,5 +34,4 @@ Each incremental point also stores the table's `count(*)`, which the restore com
 | Restores between two points | A scan of every version with its commit timestamp. The undo log has them for `history_window`, which exceeds the interval of a continuous backup. The objects would gain one column |
 | Servers that write their own objects | A `BackupProgress.Part` is self-contained, and yields only descriptions of objects. The servers do not link Arrow, whose 130 libraries cost 50 ms at each start and allocate outside the memory limit. So a worker process beside each server could run `save_part` |
 | Points while a new base is written | Write the base at its own leased snapshot in the background, and keep the changes after that snapshot. The format already allows it |
-| A point that survives the drop of an unsaved range | [Tablets would have to outlive their drop](../bugs/open/removed-rows-end-backups-and-change-scans.md) |
 | A filter and parallel files in `nyala export` | `divide_table` and `run_parallel_tasks` |

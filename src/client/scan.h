@@ -82,8 +82,9 @@ struct ScanOptions {
   /// their labels as a further, last column. The changes of one key are in one batch. The plan
   /// cannot aggregate or sort. kSnapshotTooOld if the earlier snapshot is no longer readable.
   std::optional<ChangeSelection> changes;
-  /// The changes omit the rows of the ranges that were dropped or truncated after their start,
-  /// which otherwise gives kSnapshotTooOld. list_storage_generations shows those ranges.
+  /// Omits the ranges that were dropped or truncated after the snapshot or the start of the
+  /// changes, instead of giving kSnapshotTooOld. list_storage_generations shows those ranges. The
+  /// removal of a partly read range still fails the scan.
   bool ignores_removed_ranges = false;
   /// Under overload, the scan may fail with kResourceExhausted before its first row, instead of
   /// waiting. The default is true for the latest snapshot, and false for a given one.

@@ -40,9 +40,10 @@ void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot, Tab
 
 Result<void> check_snapshot_coverage(const Context& context, const Table& requested_table,
                                      const TableRoutes& routes, const Snapshot& snapshot,
-                                     std::span<RemoteTablet* const> tablets) {
+                                     std::span<RemoteTablet* const> tablets,
+                                     bool ignores_removed_ranges) {
   const Table& table = *routes.table;
-  if (snapshot.timestamp < table.earliest_snapshot) {
+  if (snapshot.timestamp < table.earliest_snapshot && !ignores_removed_ranges) {
     return make_error(ErrorCode::kSnapshotTooOld,
                       "the table was created, was truncated or lost a range after the snapshot: "
                       "snapshot={} earliest_snapshot={}",
@@ -83,8 +84,8 @@ Result<void> check_change_interval(const Context& context, const Table& requeste
                       "the changes would start after their end: since={} until={}", since, until);
   }
   if (!since) return {};
-  if (!options.ignores_removed_ranges)
-    RETURN_IF_ERROR(check_snapshot_coverage(context, requested_table, routes, {since}, {}));
+  RETURN_IF_ERROR(check_snapshot_coverage(context, requested_table, routes, {since}, {},
+                                          options.ignores_removed_ranges));
   // Unlike a historical read, a change scan returns the current columns and labels.
   RETURN_IF_ERROR(check_name_reuse(*routes.table, since));
   // A gateway has the history of its own catalog.

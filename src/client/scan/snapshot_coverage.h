@@ -18,7 +18,8 @@ void skip_later_tablets(const TableRoutes& routes, const Snapshot& snapshot, Tab
 /// Errors: kSnapshotTooOld and kSnapshotNotConfirmed.
 Result<void> check_snapshot_coverage(const Context& context, const Table& requested_table,
                                      const TableRoutes& routes, const Snapshot& snapshot,
-                                     std::span<RemoteTablet* const> tablets);
+                                     std::span<RemoteTablet* const> tablets,
+                                     bool ignores_removed_ranges = false);
 
 /// Returns kInvalidArgument for an unpopulated materialized view. Call it once tablets of `routes`
 /// have answered, which shows that no refresh has replaced them.

@@ -192,7 +192,8 @@ Result<void> TableScanner::check_snapshot(const Snapshot& snapshot) const {
     RETURN_IF_ERROR(check_change_interval(context_, *table_, *bound_plan_->get_routes(), options_,
                                           snapshot.timestamp));
   }
-  return check_snapshot_coverage(context_, *table_, *bound_plan_->get_routes(), snapshot, tablets_);
+  return check_snapshot_coverage(context_, *table_, *bound_plan_->get_routes(), snapshot, tablets_,
+                                 options_.ignores_removed_ranges);
 }
 
 void TableScanner::start_scan() {

@@ -40,7 +40,6 @@ class PointSequence final : public BackupWriter {
     if (!std::exchange(is_state_current_, false)) RETURN_IF_ERROR(read_state());
     RETURN_IF_ERROR(write_latest_point());
     is_state_current_ = true;
-    options_.is_full = false;
     return summarize_point(*previous_);
   }
 
@@ -57,7 +56,8 @@ class PointSequence final : public BackupWriter {
   }
 
   void accept_point(pb::BackupManifest manifest) {
-    last_snapshot_ = Timestamp{manifest.snapshot_timestamp()};
+    last_snapshot_ = Timestamp{manifest.is_intermediate() ? manifest.previous_timestamp()
+                                                          : manifest.snapshot_timestamp()};
     manifest.clear_ddl_log();
     previous_ = std::move(manifest);
   }
@@ -65,8 +65,7 @@ class PointSequence final : public BackupWriter {
   /// Reads the last point, and finishes or discards what later attempts have left.
   Result<void> read_state() {
     ASSIGN_OR_RETURN(const auto directories, store_.list_directories());
-    ASSIGN_OR_RETURN(std::optional<BackupPoint> last,
-                     store_.find_point(directories, kMaxTimestamp));
+    ASSIGN_OR_RETURN(std::optional<BackupPoint> last, store_.find_last_manifest(directories));
     std::span<const PointDirectory> unfinished = directories;
     while (last && !unfinished.empty() && unfinished.front().snapshot <= last->directory.snapshot)
       unfinished = unfinished.subspan(1);
@@ -75,6 +74,7 @@ class PointSequence final : public BackupWriter {
     if (!unfinished.empty()) progress = store_.read_progress(unfinished.back()).value_or(progress);
 
     previous_.reset();
+    last_snapshot_ = Timestamp();
     if (last) accept_point(std::move(last->manifest));
     RETURN_IF_ERROR(choose_identity(progress));
     if (progress && history_) {
@@ -166,11 +166,13 @@ class PointSequence final : public BackupWriter {
     if (previous_ && !history_) RETURN_IF_ERROR(check_previous_point());
     std::vector<std::string> interrupted_names;
     for (int attempt_count = 1;; ++attempt_count) {
-      ASSIGN_OR_RETURN(BackupSource source, open_source(client_, options_, last_snapshot_));
+      ASSIGN_OR_RETURN(
+          BackupSource source,
+          open_source(client_, options_, {previous_ ? previous_->snapshot_timestamp() : 0}));
       if (attempt_count == 1 && !previous_ && !options_.includes_ddl_log())
         observer_.report_notice(fmt::format("a backup of tables alone omits {}", kSqlDefinitions));
       if (history_) *source.manifest.mutable_identity() = identity_;
-      if (previous_) source.manifest.set_previous_timestamp(previous_->snapshot_timestamp());
+      source.manifest.set_previous_timestamp(get_last_snapshot().value);
       // The names at the top are fixed, which only a lock makes safe.
       const bool is_top = !history_ || (!previous_ && store_.is_local());
       const PointDirectory directory =
@@ -180,19 +182,22 @@ class PointSequence final : public BackupWriter {
       Result<pb::BackupManifest> manifest =
           writer.plan_parts(interrupted_names).and_then([&] { return writer.save_point(); });
       if (manifest) {
-        accept_point(*std::move(manifest));
-        return {};
-      }
-      if (!is_interrupted_by_ddl(client_, source, manifest.error()))
+        options_.is_full = false;
+        accept_point(*manifest);
+        if (!previous_->is_intermediate()) return {};
+      } else if (is_interrupted_by_ddl(client_, source, manifest.error())) {
+        RETURN_IF_ERROR(store_.remove_objects(directory, {}));
+      } else {
         return std::unexpected(manifest.error());
-      RETURN_IF_ERROR(store_.remove_objects(directory, {}));
+      }
+      const std::string cause =
+          fmt::format("DDL has changed table \"{}\"", writer.get_failed_table_name());
       if (attempt_count == kMaxAttemptCount) {
-        return add_context(manifest.error(),
+        return add_context(manifest.error_or(Error{ErrorCode::kSnapshotTooOld, cause}),
                            fmt::format("DDL has interrupted {} attempts; pause it", attempt_count));
       }
-      observer_.report_notice(
-          fmt::format("DDL has changed table \"{}\", so the backup restarts at a new snapshot",
-                      writer.get_failed_table_name()));
+      observer_.report_notice(fmt::format("{}, so the backup {} at a new snapshot", cause,
+                                          manifest ? "continues" : "restarts"));
       interrupted_names.push_back(writer.get_failed_table_name());
     }
   }
@@ -207,7 +212,7 @@ class PointSequence final : public BackupWriter {
   pb::BackupManifest::Identity identity_;
   /// Absent before kIncrementalBackupsFeature.
   std::optional<HeldHistory> history_;
-  /// The last point, without its DDL log.
+  /// The last manifest, without its DDL log.
   std::optional<pb::BackupManifest> previous_;
 };
 

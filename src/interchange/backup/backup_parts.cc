@@ -142,11 +142,10 @@ pb::BackupObject name_object(const PointDirectory& directory, pb::BackupObject::
   return object;
 }
 
-Result<std::vector<pb::BackupObject>> save_part(BlockingClient& client, const BackupStore& store,
-                                                const PointDirectory& directory,
-                                                const pb::BackupManifest& manifest,
-                                                const TableHandle& table, const Snapshot& snapshot,
-                                                const BackupPart& part) {
+Result<SavedPart> save_part(BlockingClient& client, const BackupStore& store,
+                            const PointDirectory& directory, const pb::BackupManifest& manifest,
+                            const TableHandle& table, const Snapshot& snapshot,
+                            const BackupPart& part) {
   const int table_index = static_cast<int>(part.table_index());
   ASSIGN_OR_RETURN(const Schema schema,
                    decode_schema(manifest.tables(table_index).definition().schema()));
@@ -161,7 +160,12 @@ Result<std::vector<pb::BackupObject>> save_part(BlockingClient& client, const Ba
   };
   std::vector<ObjectScan> scans = {
       describe_scan(part.has_since() ? pb::BackupObject::CHANGES : pb::BackupObject::BASE)};
+  SavedPart saved;
   for (const ColumnSchema& column : schema.columns) {
+    if (table->schema.find_column(column.id) == nullptr) {
+      saved.is_exact = false;
+      continue;
+    }
     // Release 0.6.0 would reject the hidden key.
     if (manifest.has_identity() || !is_hidden_column(column.id))
       scans[0].columns.push_back(column.id);
@@ -172,12 +176,14 @@ Result<std::vector<pb::BackupObject>> save_part(BlockingClient& client, const Ba
     scan.columns = list_tombstone_columns(schema);
     scan.options.changes = ChangeSelection{.since = {part.since()}, .selects_tombstones = true};
   }
-  std::vector<pb::BackupObject> objects;
   for (ObjectScan& scan : scans) {
     ASSIGN_OR_RETURN(auto object, save_object(client, store, table, schema, std::move(scan)));
-    if (object) objects.push_back(*std::move(object));
+    if (object) saved.objects.push_back(*std::move(object));
   }
-  return objects;
+  // The scans have used no newer routes than these.
+  saved.is_exact &=
+      client.get_async_client().get_newest_table(table)->earliest_snapshot <= snapshot.timestamp;
+  return saved;
 }
 
 }  // namespace nyala

@@ -27,12 +27,17 @@ std::vector<BackupPart> divide_table(const Table& table, const PartPlan& plan);
 pb::BackupObject name_object(const PointDirectory& directory, pb::BackupObject::Kind kind,
                              const BackupPart& part, Timestamp snapshot);
 
+struct SavedPart {
+  std::vector<pb::BackupObject> objects;
+  /// False if a range or a column of the snapshot may be missing, because DDL has removed it.
+  bool is_exact = true;
+};
+
 /// Writes the part's rows or changes and its tombstones, and returns those objects. It omits those
 /// without changes. Requires that the caller has leased `snapshot`.
-Result<std::vector<pb::BackupObject>> save_part(BlockingClient& client, const BackupStore& store,
-                                                const PointDirectory& directory,
-                                                const pb::BackupManifest& manifest,
-                                                const TableHandle& table, const Snapshot& snapshot,
-                                                const BackupPart& part);
+Result<SavedPart> save_part(BlockingClient& client, const BackupStore& store,
+                            const PointDirectory& directory, const pb::BackupManifest& manifest,
+                            const TableHandle& table, const Snapshot& snapshot,
+                            const BackupPart& part);
 
 }  // namespace nyala

@@ -289,13 +289,14 @@ Result<pb::BackupDdlLog> fetch_ddl_log(BlockingClient& client, const pb::BackupM
                     size_bytes, kMaxDefinitionBytes);
 }
 
-bool is_interrupted_by_ddl(BlockingClient& client, const BackupSource& source, const Error& error) {
+bool may_stem_from_ddl(const Error& error) {
   constexpr std::array kCodes = {ErrorCode::kSnapshotTooOld, ErrorCode::kNotFound,
                                  ErrorCode::kSchemaMismatch};
-  if (!std::ranges::contains(kCodes, error.code) ||
-      (source.lease && source.lease->find_limit_error())) {
-    return false;
-  }
+  return std::ranges::contains(kCodes, error.code);
+}
+
+bool is_interrupted_by_ddl(BlockingClient& client, const BackupSource& source, const Error& error) {
+  if (!may_stem_from_ddl(error) || (source.lease && source.lease->find_limit_error())) return false;
   const Result<TableSelection> selection = select_tables(client, {});
   return selection && selection->catalog_version != source.catalog_version;
 }

@@ -29,6 +29,8 @@ Result<BackupSource> reopen_source(BlockingClient& client, const pb::BackupManif
 /// Returns the DDL log through the manifest's ddl_position.
 Result<pb::BackupDdlLog> fetch_ddl_log(BlockingClient& client, const pb::BackupManifest& manifest);
 
+/// True if `error` has a code with which scans report DDL.
+bool may_stem_from_ddl(const Error& error);
 /// True if `error` may stem from DDL that has removed rows or columns of the source's snapshot.
 bool is_interrupted_by_ddl(BlockingClient& client, const BackupSource& source, const Error& error);
 

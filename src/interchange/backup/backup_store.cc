@@ -24,6 +24,7 @@ constexpr uint32_t kSinglePointFormatVersion = 5;
 constexpr int64_t kReadBlockBytes = 16 << 20;
 constexpr std::string_view kPointPrefix = "point-";
 constexpr char kManifestName[] = "MANIFEST";
+constexpr char kIntermediateName[] = "INTERMEDIATE";
 constexpr char kProgressName[] = "PROGRESS";
 
 Result<std::string> format_json(const google::protobuf::Message& message) {
@@ -79,7 +80,8 @@ void add_file_names(pb::BackupManifest::Table& table) {
 /// True for the objects and the temporary files of the point at the top.
 bool is_top_object(std::string_view name) {
   return name.starts_with("table-") || name.starts_with("tombstones-") ||
-         name.starts_with("MANIFEST.") || name.starts_with("PROGRESS.");
+         name.starts_with("MANIFEST.") || name.starts_with(kIntermediateName) ||
+         name.starts_with("PROGRESS.");
 }
 
 }  // namespace
@@ -141,7 +143,8 @@ Result<std::vector<PointDirectory>> BackupStore::list_directories() const {
         PointDirectory::create_for_snapshot(snapshot).prefix == entry.name + '/') {
       directories.push_back(PointDirectory::create_for_snapshot(snapshot));
     }
-    has_top_point |= entry.name == kManifestName || entry.name.starts_with(kProgressName);
+    has_top_point |= entry.name == kManifestName || entry.name == kIntermediateName ||
+                     entry.name.starts_with(kProgressName);
     has_top_files |= is_top_object(entry.name);
   }
   if (has_top_point || (has_top_files && !directories.empty()))
@@ -158,6 +161,18 @@ Result<std::optional<BackupPoint>> BackupStore::find_point(
     ASSIGN_OR_RETURN(std::optional<pb::BackupManifest> manifest, read_manifest(directory));
     if (manifest && manifest->snapshot_timestamp() <= time.value)
       return BackupPoint{directory, *std::move(manifest)};
+  }
+  return std::nullopt;
+}
+
+Result<std::optional<BackupPoint>> BackupStore::find_last_manifest(
+    std::span<const PointDirectory> directories) const {
+  for (const PointDirectory& directory : std::views::reverse(directories)) {
+    ASSIGN_OR_RETURN(std::optional<pb::BackupManifest> manifest, read_manifest(directory));
+    if (manifest) return BackupPoint{directory, *std::move(manifest)};
+    ASSIGN_OR_RETURN(const auto json,
+                     read_metadata(directory.prefix + kIntermediateName, manifest.emplace()));
+    if (json) return BackupPoint{directory, *std::move(manifest)};
   }
   return std::nullopt;
 }
@@ -226,7 +241,7 @@ Result<void> BackupStore::write_manifest(const PointDirectory& directory,
       json.insert(json.size() - 1, fmt::format(R"({}"{}":[])", json.size() > 2 ? "," : "", name));
   }
   return write_file(
-      directory.prefix + kManifestName,
+      directory.prefix + (manifest.is_intermediate() ? kIntermediateName : kManifestName),
       encode_metadata(manifest.has_identity() ? kFormatVersion : kSinglePointFormatVersion, json));
 }
 

@@ -63,6 +63,9 @@ class BackupStore {
   /// Returns the last point of `directories` at or before `time`, if there is one.
   Result<std::optional<BackupPoint>> find_point(std::span<const PointDirectory> directories,
                                                 Timestamp time) const;
+  /// Returns the newest manifest of `directories`, even an intermediate one.
+  Result<std::optional<BackupPoint>> find_last_manifest(
+      std::span<const PointDirectory> directories) const;
   /// As find_point for all directories, but its absence is an error, and so is that of a manifest
   /// which it should have returned.
   Result<BackupPoint> require_point(Timestamp time) const;

@@ -19,24 +19,25 @@ HeldHistory::HeldHistory(BlockingClient& client, uint64_t backup_id,
       duration_(duration),
       observer_(observer) {}
 
-Result<bool> HeldHistory::hold_snapshot(const TableHandle& table, Timestamp previous_snapshot,
-                                        Timestamp snapshot) {
-  const Result<bool> is_continued = open_batch(table, previous_snapshot, snapshot);
+Result<HeldHistory::State> HeldHistory::hold_snapshot(const TableHandle& table,
+                                                      Timestamp previous_snapshot,
+                                                      Timestamp snapshot) {
+  const Result<State> state = open_batch(table, previous_snapshot, snapshot);
   constexpr std::array kToleratedCodes = {ErrorCode::kPermissionDenied, ErrorCode::kLimitExceeded,
                                           ErrorCode::kDiskFull};
-  if (is_continued || !std::ranges::contains(kToleratedCodes, is_continued.error().code))
-    return is_continued;
+  if (state || !std::ranges::contains(kToleratedCodes, state.error().code)) return state;
   if (!std::exchange(has_reported_failure_, true)) {
     observer_.report_notice(
         fmt::format("the next point will have all rows again, because the cluster does not hold "
                     "this snapshot: {}",
-                    is_continued.error().message));
+                    state.error().message));
   }
-  return false;
+  return State::kNotHeld;
 }
 
-Result<bool> HeldHistory::open_batch(const TableHandle& table, Timestamp previous_snapshot,
-                                     Timestamp snapshot) {
+Result<HeldHistory::State> HeldHistory::open_batch(const TableHandle& table,
+                                                   Timestamp previous_snapshot,
+                                                   Timestamp snapshot) {
   ASSIGN_OR_RETURN(const auto consumers, client_.list_consumers(table));
   const auto consumer = std::ranges::find(consumers, consumer_name_, &ChangeConsumer::name);
   const bool is_enabled = duration_.count() > 0;
@@ -46,16 +47,18 @@ Result<bool> HeldHistory::open_batch(const TableHandle& table, Timestamp previou
       release_previous_snapshot(table, previous_snapshot);
     if (is_enabled) {
       const auto batch = client_.open_change_batch_at(table, consumer_name_, snapshot, duration_);
-      if (batch) return previous_snapshot && batch->since == previous_snapshot;
+      if (batch)
+        return previous_snapshot && batch->since == previous_snapshot ? State::kContinued
+                                                                      : State::kHeld;
       if (batch.error().code != ErrorCode::kSnapshotTooOld) return std::unexpected(batch.error());
     }
     RETURN_IF_ERROR(client_.drop_consumer(table, consumer_name_));
   }
-  if (!is_enabled) return false;
+  if (!is_enabled) return State::kNotHeld;
   RETURN_IF_ERROR(drop_other_consumers(table, snapshot));
   RETURN_IF_ERROR(client_.create_consumer(table, consumer_name_, duration_));
   RETURN_IF_ERROR(client_.open_change_batch_at(table, consumer_name_, snapshot, duration_));
-  return false;
+  return State::kHeld;
 }
 
 Result<void> HeldHistory::drop_other_consumers(const TableHandle& table, Timestamp snapshot) {

@@ -21,6 +21,7 @@ constexpr uint64_t kObjectOverheadBytes = 64 << 10;
 constexpr uint64_t kMinRebaseBytes = 4 << 20;
 /// Later points refer to a longer chain, instead of repeating it.
 constexpr int kMaxInheritedObjectCount = 32;
+constexpr int kMaxPartAttemptCount = 20;
 constexpr Clock::duration kProgressInterval = std::chrono::seconds(1);
 
 Result<uint64_t> count_rows(BlockingClient& client, const TableHandle& table,
@@ -90,15 +91,16 @@ Result<void> PointWriter::plan_table(uint32_t index) {
     entry.set_generation(generation.value);
   }
   const pb::BackupManifest::Table* previous = find_previous_table(index);
-  bool is_continued = false;
+  auto state = HeldHistory::State::kNotHeld;
   if (context_.history != nullptr) {
     const Timestamp since{previous != nullptr ? context_.previous->snapshot_timestamp() : 0};
-    ASSIGN_OR_RETURN(is_continued,
+    ASSIGN_OR_RETURN(state,
                      context_.history->hold_snapshot(table, since, source_.snapshot.timestamp));
   }
+  is_snapshot_held_ &= state != HeldHistory::State::kNotHeld;
   if (previous != nullptr && !context_.options.is_full) {
     const pb::BackupStorage& storage = previous->storage();
-    if (!is_continued) {
+    if (state != HeldHistory::State::kContinued) {
       context_.observer.report_notice(fmt::format(
           "table \"{}\" gets a new base: the cluster has not held the last point, or was recovered",
           table->name));
@@ -196,10 +198,12 @@ Result<pb::BackupManifest> PointWriter::save_point() {
     }
   }
   for (uint32_t index = 0; index < source_.tables.size(); ++index) {
-    failed_table_name_ = source_.tables[index]->name;
-    RETURN_IF_ERROR(complete_table(index));
+    const Result<void> completed = complete_table(index);
+    if (completed) continue;
+    if (!is_interrupted_by_ddl(context_.client, source_, completed.error()))
+      return std::unexpected(completed.error());
+    RETURN_IF_ERROR(accept_removal(index));
   }
-  failed_table_name_.clear();
 
   pb::BackupManifest manifest = progress_.manifest();
   manifest.mutable_ddl_log()->Swap(ddl_log_.mutable_entries());
@@ -229,9 +233,7 @@ Result<void> PointWriter::save_pending_parts() {
     return [&, client = BlockingClient::create_client(options)](size_t index) -> Result<void> {
       if (!client) return std::unexpected(client.error());
       const BackupPart& part = parts[index];
-      return record_part(part,
-                         save_part(**client, context_.store, directory_, source_.manifest,
-                                   source_.tables[part.table_index()], source_.snapshot, part));
+      return record_part(part, save_remaining_rows(**client, part));
     };
   };
   return run_parallel_tasks(parts.size(), context_.options.job_count, create_runner,
@@ -241,21 +243,48 @@ Result<void> PointWriter::save_pending_parts() {
                             });
 }
 
+Result<std::optional<SavedPart>> PointWriter::save_remaining_rows(BlockingClient& client,
+                                                                  const BackupPart& part) const {
+  TableHandle table = source_.tables[part.table_index()];
+  for (int attempt_count = 1;; ++attempt_count) {
+    Result<SavedPart> saved = save_part(client, context_.store, directory_, source_.manifest, table,
+                                        source_.snapshot, part);
+    if (saved || !may_stem_from_ddl(saved.error()) || attempt_count == kMaxPartAttemptCount)
+      return saved;
+    const Result<TableHandle> current = client.open_table(table->id);
+    if (!current && current.error().code == ErrorCode::kNotFound) return std::nullopt;
+    if (!current || (*current)->schema.version == table->schema.version) return saved;
+    table = *current;
+  }
+}
+
+Result<void> PointWriter::accept_removal(uint32_t index) {
+  failed_table_name_ = source_.tables[index]->name;
+  if (!is_snapshot_held_) {
+    return make_error(ErrorCode::kSnapshotTooOld, "table \"{}\" has lost rows or columns",
+                      failed_table_name_);
+  }
+  progress_.mutable_manifest()->set_is_intermediate(true);
+  return {};
+}
+
 Result<void> PointWriter::record_part(const BackupPart& part,
-                                      Result<std::vector<pb::BackupObject>> objects) {
+                                      Result<std::optional<SavedPart>> saved) {
   const std::lock_guard lock(mutex_);
   const uint32_t index = part.table_index();
-  if (!objects && objects.error().code == ErrorCode::kSnapshotTooOld && part.since() != 0) {
-    lost_histories_.emplace(index, objects.error().message);
+  if (!saved && saved.error().code == ErrorCode::kSnapshotTooOld && part.since() != 0) {
+    lost_histories_.emplace(index, saved.error().message);
     return {};
   }
-  if (!objects) {
+  if (!saved) {
     const std::string& name = source_.tables[index]->name;
     if (failed_table_name_.empty()) failed_table_name_ = name;
-    return add_context(objects.error(), fmt::format("table \"{}\"", name));
+    return add_context(saved.error(), fmt::format("table \"{}\"", name));
   }
+  if (!*saved || !(*saved)->is_exact) RETURN_IF_ERROR(accept_removal(index));
   pb::BackupStorage& storage = *get_table(index).mutable_storage();
-  for (pb::BackupObject& object : *objects) {
+  if (!*saved) storage.clear_generations();
+  for (pb::BackupObject& object : saved->value_or(SavedPart()).objects) {
     const uint64_t size_bytes = object.size_bytes() + kObjectOverheadBytes;
     part.has_since() ? storage.set_change_bytes(storage.change_bytes() + size_bytes)
                      : storage.set_base_bytes(storage.base_bytes() + size_bytes);
@@ -295,6 +324,8 @@ Result<void> PointWriter::complete_table(uint32_t index) {
     }
     return {};
   }
+  // The next point's check of the consumer also covers these changes.
+  if (progress_.manifest().is_intermediate()) return {};
   // A restore compares it with the rows that the objects give.
   ASSIGN_OR_RETURN(const uint64_t row_count,
                    count_rows(context_.client, source_.tables[index], source_.snapshot));

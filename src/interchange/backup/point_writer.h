@@ -20,7 +20,7 @@ class PointWriter {
     /// Null for a backup in the format of release 0.6.0, which has one point and one part per
     /// table.
     HeldHistory* history;
-    /// The last finished point, or null.
+    /// The last manifest, or null.
     const pb::BackupManifest* previous;
   };
 
@@ -31,9 +31,10 @@ class PointWriter {
   Result<void> plan_parts(std::span<const std::string> urgent_names);
   /// Continues an earlier attempt.
   void adopt_progress(pb::BackupProgress progress);
-  /// Returns the manifest once it is durable. After an error, another attempt can continue.
+  /// Returns the manifest, which may be intermediate, once it is durable. After an error, another
+  /// attempt can continue.
   Result<pb::BackupManifest> save_point();
-  /// The name of a table whose error has ended save_point, if any.
+  /// The name of a table that has ended save_point, or made its manifest intermediate.
   const std::string& get_failed_table_name() const { return failed_table_name_; }
 
  private:
@@ -46,7 +47,12 @@ class PointWriter {
   size_t count_parts(uint32_t index) const;
   Result<void> add_ddl_log();
   Result<void> save_pending_parts();
-  Result<void> record_part(const BackupPart& part, Result<std::vector<pb::BackupObject>> objects);
+  /// Repeats save_part after DDL. Returns nothing if the table has been dropped or rewritten.
+  Result<std::optional<SavedPart>> save_remaining_rows(BlockingClient& client,
+                                                       const BackupPart& part) const;
+  Result<void> record_part(const BackupPart& part, Result<std::optional<SavedPart>> saved);
+  /// Makes the manifest intermediate, or fails if no later point could build on it.
+  Result<void> accept_removal(uint32_t index);
   /// Writes the progress if it has changed, unless `may_wait` and the last write is recent.
   Result<void> write_progress(bool may_wait);
   Result<void> complete_table(uint32_t index);
@@ -57,6 +63,8 @@ class PointWriter {
   /// For the point at the top.
   pb::BackupDdlLog ddl_log_;
   std::chrono::steady_clock::time_point next_progress_time_;
+  /// The cluster holds the snapshot on every table.
+  bool is_snapshot_held_ = true;
   /// Earlier attempts may have left objects.
   bool may_have_unused_objects_ = false;
   bool has_progress_file_ = false;

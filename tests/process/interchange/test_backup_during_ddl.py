@@ -10,9 +10,12 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from threading import Event
 
+import nyala
 import pyarrow.parquet
 import pytest
-from cluster_control import BUILD_DIRECTORY
+from backup_files import list_snapshots, read_last_manifest
+from cluster_control import BUILD_DIRECTORY, wait_until
+from sql.statements import try_statement
 
 BACKUP_COUNT = 25
 MANIFEST_HEADER_BYTES = 16
@@ -66,12 +69,12 @@ def test_backup_pairs_rows_with_their_definitions(
         migrations.result()
 
 
-def pause_backup_in_first_table(cluster, parent_directory):
+def pause_backup_in_first_table(cluster, parent_directory, *arguments):
     """Returns the stopped process and its directory."""
     for attempt in itertools.count():
         directory = parent_directory / str(attempt)
         command = [BUILD_DIRECTORY / "bin/nyala", "backup", "--dir", cluster.directory, directory]
-        command += ["--jobs", "1"]
+        command += ["--jobs", "1", *arguments]
         process = subprocess.Popen(command, stderr=subprocess.PIPE, text=True)
         while process.poll() is None and not any(directory.glob("table-*")):
             pass
@@ -84,7 +87,10 @@ def pause_backup_in_first_table(cluster, parent_directory):
         process.communicate()
 
 
-def test_ddl_that_removes_rows_restarts_a_backup(create_cluster, tmp_path):
+@pytest.mark.parametrize(("duration", "action"), [("0s", "restarts"), ("1d", "continues")])
+def test_ddl_that_removes_rows_moves_a_backup_to_a_new_snapshot(
+    create_cluster, tmp_path, duration, action
+):
     cluster = create_cluster(masters=1, tservers=1)
     session = cluster.open_connection()
     definition = "(id int PRIMARY KEY, note text, size int) PARTITION BY RANGE (id)"
@@ -104,14 +110,21 @@ def test_ddl_that_removes_rows_restarts_a_backup(create_cluster, tmp_path):
             ("DROP TABLE events", None),
         ]
     ):
-        process, directory = pause_backup_in_first_table(cluster, tmp_path / str(index))
+        process, directory = pause_backup_in_first_table(
+            cluster, tmp_path / str(index), "--hold-history", duration
+        )
         try:
             session.execute(statement)
         finally:
             process.send_signal(signal.SIGCONT)
         _, messages = process.communicate()
-        assert (process.returncode, "restarts" in messages) == (0, True), messages
+        assert (process.returncode, action in messages) == (0, True), messages
         assert pyarrow.parquet.read_metadata(directory / "table-1.parquet").num_rows == 100_000
-        path = directory / "table-2.parquet"
-        rows = pyarrow.parquet.read_table(path).to_pylist() if path.exists() else None
-        assert rows == expected_rows
+        assert not list(directory.glob("point-*/*-1-*"))
+        [snapshot] = list_snapshots(directory)
+        assert len(read_last_manifest(directory)["tables"]) == (1 if expected_rows is None else 2)
+        for name in ["archive"] if expected_rows is None else ["archive", "events"]:
+            cluster.run_command("restore", directory, name, "--at", snapshot, "--as", "restored")
+            rows = nyala.connect(cluster.directory).open_table("restored").scan().read_all()
+            assert rows.to_pylist() == expected_rows if name == "events" else len(rows) == 100_000
+            wait_until(lambda: try_statement(session, "DROP TABLE restored") == "DROP TABLE")

@@ -175,7 +175,7 @@ def test_rejects_snapshot_that_cannot_be_served(sessions, timestamp):
         sessions.reader.execute("SELECT count(*) FROM first")
 
 
-@pytest.mark.parametrize("value", ["-1", "'yesterday'", "1.5", str(2**63)])
+@pytest.mark.parametrize("value", ["-1", "'noon'", "1.5", str(2**63)])
 def test_rejects_malformed_snapshot_timestamp(sessions, value):
     with pytest.raises(psycopg.errors.InvalidParameterValue):
         sessions.reader.execute(f"SET nyala.snapshot_timestamp = {value}")
