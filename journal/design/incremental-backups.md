@@ -18,6 +18,7 @@
 | Random names below `point-SNAPSHOT/` | A lock or a conditional write | Arrow has neither for S3. Two writers now waste work, and damage nothing |
 | The first local point keeps the names of 0.6.0 | One layout | The manual promised `MANIFEST` and `table-N.parquet`, and 0.6.0 must restore a backup from before the finalization |
 | A new base once the changes exceed the old one | A fixed schedule | A static table never needs one |
+| A continuous backup spreads that base over its points, each part at its point's snapshot | One snapshot, saved in the background | No point waits for a whole base, and no further lease or thread is needed. The restore is unchanged: every key that differs between those snapshots is in the changes, which override the base |
 
 Each incremental point also stores the table's `count(*)`, which the restore compares. It would reveal most lost changes, although not a lost update.
 
@@ -33,5 +34,4 @@ Each incremental point also stores the table's `count(*)`, which the restore com
 |---|---|
 | Restores between two points | A scan of every version with its commit timestamp. The undo log has them for `history_window`, which exceeds the interval of a continuous backup. The objects would gain one column |
 | Servers that write their own objects | A `BackupProgress.Part` is self-contained, and yields only descriptions of objects. The servers do not link Arrow, whose 130 libraries cost 50 ms at each start and allocate outside the memory limit. So a worker process beside each server could run `save_part` |
-| Points while a new base is written | Write the base at its own leased snapshot in the background, and keep the changes after that snapshot. The format already allows it |
 | A filter and parallel files in `nyala export` | `divide_table` and `run_parallel_tasks` |

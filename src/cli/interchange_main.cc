@@ -334,6 +334,7 @@ Result<std::string> run_backup(BackupCommand command, const CommandContext& cont
   if (command.is_listing || command.is_verification || command.expiry_time)
     return maintain_backup(command, store, context.observer);
   ASSIGN_OR_RETURN(const auto client, context.create_client());
+  command.options.spreads_bases = command.is_continuous;
   ASSIGN_OR_RETURN(
       const auto writer,
       BackupWriter::create_writer(*client, context.file_system, command.options, context.observer));

@@ -32,6 +32,9 @@ struct BackupOptions : BackupSelection {
   std::chrono::milliseconds history_duration = std::chrono::days(2);
   /// Gives every table a new base.
   bool is_full = false;
+  /// If a table's changes can be read, a point saves at most job_count parts of its new base, and
+  /// leaves the others to the next points.
+  bool spreads_bases = false;
 };
 
 struct RestoreOptions : BackupSelection {
@@ -57,7 +60,7 @@ struct BackupSummary {
   Timestamp snapshot_timestamp;
   /// The size of the rows, changes and tombstones that the point has added.
   uint64_t added_bytes = 0;
-  /// The tables for which it has added all rows.
+  /// The tables for which it has completed a base.
   size_t base_count = 0;
 };
 

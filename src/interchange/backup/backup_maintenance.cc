@@ -45,9 +45,10 @@ struct ObjectSet {
     if (manifest.has_ddl_log_object())
       by_name.emplace(manifest.ddl_log_object().name(), manifest.ddl_log_object());
     for (const pb::BackupManifest::Table& table : manifest.tables()) {
-      ASSIGN_OR_RETURN(const auto objects,
-                       store.list_objects(table.storage().chain(), chain_names));
-      for (const pb::BackupObject& object : objects) by_name.emplace(object.name(), object);
+      for (const pb::BackupStorage* storage : {&table.storage(), &table.storage().next()}) {
+        ASSIGN_OR_RETURN(const auto objects, store.list_objects(storage->chain(), chain_names));
+        for (const pb::BackupObject& object : objects) by_name.emplace(object.name(), object);
+      }
     }
     return {};
   }

@@ -90,18 +90,26 @@ PointDirectory PointDirectory::create_for_snapshot(Timestamp snapshot) {
   return {fmt::format("{}{:019}/", kPointPrefix, snapshot.value), snapshot};
 }
 
+std::map<std::string, pb::BackupObject> collect_listed_objects(const pb::BackupStorage& storage) {
+  std::map<std::string, pb::BackupObject> objects;
+  for (const pb::BackupChain* chain : {&storage.chain(), &storage.next().chain()}) {
+    for (const pb::BackupObject& object : chain->objects()) objects.emplace(object.name(), object);
+  }
+  return objects;
+}
+
 BackupSummary summarize_point(const pb::BackupManifest& manifest) {
   BackupSummary summary{.table_count = static_cast<size_t>(manifest.tables_size()),
                         .snapshot_timestamp = {manifest.snapshot_timestamp()}};
   for (const pb::BackupManifest::Table& table : manifest.tables()) {
     summary.row_count += table.row_count();
     bool has_base = false;
-    for (const pb::BackupObject& object : table.storage().chain().objects()) {
+    for (const auto& [name, object] : collect_listed_objects(table.storage())) {
       if (object.timestamp() != manifest.snapshot_timestamp()) continue;
       summary.added_bytes += object.size_bytes();
       has_base |= object.kind() == pb::BackupObject::BASE;
     }
-    summary.base_count += has_base;
+    summary.base_count += has_base && !table.storage().has_next();
   }
   return summary;
 }

@@ -2,6 +2,7 @@
 // or conditional write. See docs/internals/formats/backup.md.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <stop_token>
@@ -30,6 +31,8 @@ struct BackupPoint {
   pb::BackupManifest manifest;
 };
 
+/// Returns by name the objects that `storage` and its next one list themselves.
+std::map<std::string, pb::BackupObject> collect_listed_objects(const pb::BackupStorage& storage);
 BackupSummary summarize_point(const pb::BackupManifest& manifest);
 
 /// An object that is being written. Destruction discards it.

@@ -33,6 +33,14 @@ Result<uint64_t> count_rows(BlockingClient& client, const TableHandle& table,
   return result.batches.at(0).columns.at(0).get_int64(0);
 }
 
+void add_object(const BackupPart& part, const pb::BackupObject& object,
+                pb::BackupStorage& storage) {
+  const uint64_t size_bytes = object.size_bytes() + kObjectOverheadBytes;
+  part.has_since() ? storage.set_change_bytes(storage.change_bytes() + size_bytes)
+                   : storage.set_base_bytes(storage.base_bytes() + size_bytes);
+  *storage.mutable_chain()->add_objects() = object;
+}
+
 void remove_parts(pb::BackupProgress& progress, const auto& is_removed) {
   auto& parts = *progress.mutable_pending_parts();
   parts.erase(std::remove_if(parts.begin(), parts.end(), is_removed), parts.end());
@@ -98,19 +106,41 @@ Result<void> PointWriter::plan_table(uint32_t index) {
                      context_.history->hold_snapshot(table, since, source_.snapshot.timestamp));
   }
   is_snapshot_held_ &= state != HeldHistory::State::kNotHeld;
-  if (previous != nullptr && !context_.options.is_full) {
+  const BackupOptions& options = context_.options;
+  if (previous != nullptr && state == HeldHistory::State::kContinued) {
     const pb::BackupStorage& storage = previous->storage();
-    if (state != HeldHistory::State::kContinued) {
-      context_.observer.report_notice(fmt::format(
-          "table \"{}\" gets a new base: the cluster has not held the last point, or was recovered",
-          table->name));
-    } else if (storage.change_bytes() <= storage.base_bytes() + kMinRebaseBytes &&
-               plan_changes(index, *previous)) {
+    const bool is_base_due =
+        options.is_full ||
+        (!storage.has_next() && storage.change_bytes() > storage.base_bytes() + kMinRebaseBytes);
+    const bool may_spread = options.spreads_bases && count_parts(index) > options.job_count;
+    if ((!is_base_due || may_spread) && plan_changes(index, *previous)) {
+      plan_next_base(index, is_base_due);
       return {};
     }
+  } else if (previous != nullptr && !options.is_full) {
+    context_.observer.report_notice(fmt::format(
+        "table \"{}\" gets a new base: the cluster has not held the last point, or was recovered",
+        table->name));
   }
   plan_base(index);
   return {};
+}
+
+void PointWriter::plan_next_base(uint32_t index, bool is_new) {
+  pb::BackupStorage& storage = *get_table(index).mutable_storage();
+  auto& parts = *storage.mutable_unsaved_parts();
+  if (is_new) {
+    storage.mutable_next()->Clear();
+    const auto all_parts = divide_table(*source_.tables[index], {.part_count = count_parts(index)});
+    parts.Assign(all_parts.begin(), all_parts.end());
+  }
+  const BackupOptions& options = context_.options;
+  for (size_t count = 0; !parts.empty() && (count < options.job_count || !options.spreads_bases);
+       ++count) {
+    BackupPart& part = *progress_.add_pending_parts() = *parts.rbegin();
+    part.set_table_index(index);
+    parts.RemoveLast();
+  }
 }
 
 size_t PointWriter::count_parts(uint32_t index) const {
@@ -122,10 +152,9 @@ size_t PointWriter::count_parts(uint32_t index) const {
 
 void PointWriter::plan_base(uint32_t index) {
   pb::BackupStorage& storage = *get_table(index).mutable_storage();
-  storage.clear_chain();
-  storage.clear_removed_ranges();
-  storage.clear_base_bytes();
-  storage.clear_change_bytes();
+  pb::BackupStorage empty_storage;
+  *empty_storage.mutable_generations() = storage.generations();
+  storage = std::move(empty_storage);
   for (BackupPart& part : divide_table(*source_.tables[index],
                                        {.table_index = index, .part_count = count_parts(index)})) {
     *progress_.add_pending_parts() = std::move(part);
@@ -148,6 +177,7 @@ bool PointWriter::plan_changes(uint32_t index, const pb::BackupManifest::Table& 
     *removed.mutable_range() = entry.range();
     removed.set_timestamp(source_.snapshot.timestamp.value);
     storage.set_change_bytes(storage.change_bytes() + kObjectOverheadBytes);
+    if (storage.has_next()) *storage.mutable_next()->add_removed_ranges() = removed;
   }
   if (plan.continued_ranges.empty()) return false;
   *get_table(index).mutable_storage() = std::move(storage);
@@ -211,8 +241,7 @@ Result<pb::BackupManifest> PointWriter::save_point() {
   if (may_have_unused_objects_ && context_.store.is_local()) {
     std::set<std::string> names = {manifest.ddl_log_object().name()};
     for (const pb::BackupManifest::Table& table : manifest.tables()) {
-      for (const pb::BackupObject& object : table.storage().chain().objects())
-        names.insert(object.name());
+      names.insert_range(std::views::keys(collect_listed_objects(table.storage())));
     }
     RETURN_IF_ERROR(context_.store.remove_objects(directory_, names));
   }
@@ -284,14 +313,13 @@ Result<void> PointWriter::record_part(const BackupPart& part,
   if (!*saved || !(*saved)->is_exact) RETURN_IF_ERROR(accept_removal(index));
   pb::BackupStorage& storage = *get_table(index).mutable_storage();
   if (!*saved) storage.clear_generations();
-  for (pb::BackupObject& object : saved->value_or(SavedPart()).objects) {
-    const uint64_t size_bytes = object.size_bytes() + kObjectOverheadBytes;
-    part.has_since() ? storage.set_change_bytes(storage.change_bytes() + size_bytes)
-                     : storage.set_base_bytes(storage.base_bytes() + size_bytes);
-    *storage.mutable_chain()->add_objects() = std::move(object);
+  for (const pb::BackupObject& object : saved->value_or(SavedPart()).objects) {
+    if (storage.has_next()) add_object(part, object, *storage.mutable_next());
+    if (part.has_since() || !storage.has_next()) add_object(part, object, storage);
   }
   remove_parts(progress_, [&](const BackupPart& pending) {
-    return pending.table_index() == index && pending.number() == part.number();
+    return pending.table_index() == index && pending.number() == part.number() &&
+           pending.has_since() == part.has_since();
   });
   has_new_progress_ = true;
   return {};
@@ -314,9 +342,8 @@ Result<void> PointWriter::write_progress(bool may_wait) {
 Result<void> PointWriter::complete_table(uint32_t index) {
   pb::BackupManifest::Table& table = get_table(index);
   const Timestamp snapshot = source_.snapshot.timestamp;
-  auto& objects = *table.mutable_storage()->mutable_chain()->mutable_objects();
-  const auto first_own = std::ranges::find(objects, snapshot.value, &pb::BackupObject::timestamp);
-  if (first_own == objects.begin()) {
+  const auto& objects = table.storage().chain().objects();
+  if (objects.empty() || objects[0].timestamp() == snapshot.value) {
     table.set_row_count(0);
     for (const pb::BackupObject& object : objects) {
       if (object.kind() == pb::BackupObject::BASE)
@@ -338,6 +365,21 @@ Result<void> PointWriter::complete_table(uint32_t index) {
                       "repeat the command",
                       source_.tables[index]->name);
   }
+  pb::BackupStorage& storage = *table.mutable_storage();
+  if (storage.has_next() && storage.unsaved_parts().empty()) {
+    pb::BackupStorage next = storage.next();
+    *next.mutable_generations() = storage.generations();
+    storage = std::move(next);
+  }
+  if (storage.has_next())
+    RETURN_IF_ERROR(shorten_chain(index, *storage.mutable_next()->mutable_chain()));
+  return shorten_chain(index, *storage.mutable_chain());
+}
+
+Result<void> PointWriter::shorten_chain(uint32_t index, pb::BackupChain& chain) {
+  const Timestamp snapshot = source_.snapshot.timestamp;
+  auto& objects = *chain.mutable_objects();
+  const auto first_own = std::ranges::find(objects, snapshot.value, &pb::BackupObject::timestamp);
   if (first_own - objects.begin() <= kMaxInheritedObjectCount) return {};
   pb::BackupChain inherited;
   inherited.mutable_objects()->Assign(objects.begin(), first_own);

@@ -44,6 +44,8 @@ class PointWriter {
   void plan_base(uint32_t index);
   /// Returns false if the table has none of the ranges of `previous`.
   bool plan_changes(uint32_t index, const pb::BackupManifest::Table& previous);
+  /// Adds the next parts of a spread base, which it begins if `is_new`. Requires plan_changes.
+  void plan_next_base(uint32_t index, bool is_new);
   size_t count_parts(uint32_t index) const;
   Result<void> add_ddl_log();
   Result<void> save_pending_parts();
@@ -56,6 +58,8 @@ class PointWriter {
   /// Writes the progress if it has changed, unless `may_wait` and the last write is recent.
   Result<void> write_progress(bool may_wait);
   Result<void> complete_table(uint32_t index);
+  /// Replaces many inherited objects of `chain` by a reference to them.
+  Result<void> shorten_chain(uint32_t index, pb::BackupChain& chain);
 
   const Context context_;
   const PointDirectory directory_;

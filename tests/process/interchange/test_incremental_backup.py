@@ -149,6 +149,25 @@ def test_a_large_table_has_parts_and_small_increments(cluster, connection, tmp_p
     copy = restore_copy(cluster, connection, backup, table)
     query = f"SELECT count(*) FROM {table} FULL JOIN {copy} USING (id, amount)"
     assert connection.execute(query).fetchone() == (600_000,)
+    connection.execute(f"DROP TABLE {copy}")
+
+    # A continuous backup spreads a new base over two points, and keeps it through an expiry.
+    command = [PROGRAM, "backup", backup, table, "--dir", cluster.directory, "--full"]
+    command += ["--continuous", "--jobs", "1", "--interval", "1h"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        point = parse_point(process.stdout.readline())
+        process.kill()
+    assert point["base_count"] == 0
+    assert first["added_bytes"] / 3 < point["added_bytes"] < first["added_bytes"] * 2 / 3
+    run_nyala("backup", backup, "--expire-before", point["snapshot"])
+    assert "Verified 1 points" in run_nyala("backup", backup, "--verify").stdout
+    connection.execute(f"DELETE FROM {table} WHERE id % 100 = 1")
+    connection.execute(f"UPDATE {table} SET amount = 1 WHERE id % 100 = 2")
+    assert add_point(cluster, backup, table, "--keep", "0s")["base_count"] == 1
+    assert not (backup / "table-1.parquet").exists()
+    copy = restore_copy(cluster, connection, backup, table)
+    query = f"SELECT count(*) FROM {table} FULL JOIN {copy} USING (id, amount)"
+    assert connection.execute(query).fetchone() == (594_000,)
     connection.execute(f"DROP TABLE {table}, {copy}")
 
 
