@@ -35,3 +35,4 @@ Each incremental point also stores the table's `count(*)`, which the restore com
 | Restores between two points | A scan of every version with its commit timestamp. The undo log has them for `history_window`, which exceeds the interval of a continuous backup. The objects would gain one column |
 | Servers that write their own objects | A `BackupProgress.Part` is self-contained, and yields only descriptions of objects. The servers do not link Arrow, whose 130 libraries cost 50 ms at each start and allocate outside the memory limit. So a worker process beside each server could run `save_part` |
 | A filter and parallel files in `nyala export` | `divide_table` and `run_parallel_tasks` |
+| Consumers and snapshots that survive a range drop | `ScanOptions::ignores_removed_ranges` already reads the other ranges. A consumer's record would keep the generations at both ends of its batch, and report their difference as removed ranges. That must be opt-in, since an existing consumer would silently keep the rows. A whole truncation needs a batch from 0, because its new tablets may have been filled before the batch's start. Snapshots of the dropped rows themselves need [tablets that outlive their drop](../bugs/open/removed-rows-end-backups-and-change-scans.md) |
