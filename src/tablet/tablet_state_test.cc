@@ -559,6 +559,19 @@ TEST_F(TabletTransactionTest, reports_only_decisions_after_it_has_discarded_writ
   }
   EXPECT_EQ(apply_step(kFence, prepare.header.id, {}).transaction->state, kPrepared);
 
+  // The coordinator of a commit in one round would answer its client after that vote.
+  const TransactionCommand timely_prepare{
+      {.step = kPrepare,
+       .id = {ClientId{14}, 1},
+       .attempt_time = now_,
+       .min_commit_time = add_duration(now_, 100ms),
+       .is_one_round = true},
+      {.schema_version = 1, .operations = encode_checked_group(3)}};
+  const TransactionCommand pin{
+      {.step = kFence, .id = timely_prepare.header.id, .attempt_time = now_, .is_one_round = true}};
+  for (const TransactionCommand* command : {&timely_prepare, &timely_prepare, &pin})
+    EXPECT_EQ(apply_command(*command).error_or(Error{}).code, ErrorCode::kOutcomeUnknown);
+
   const StateSummary summary = state_->get_summary();
   LogEntry entry;
   entry.index = summary.applied_index + 1;
