@@ -218,7 +218,6 @@ of its time; [the manual](../docs/README.md) describes the present product.
 - [A plain insert counts a row that a concurrent higher version then outdates](bugs/open/count-precedes-higher-version.md)
 - [The DDL log never shrinks (partly open)](bugs/open/ddl-log-never-shrinks.md)
 - [Remaining differences from PostgreSQL (open)](bugs/open/differences-from-postgresql.md)
-- [A recovery may abort a commit that a dropped tablet on a full disk has acknowledged](bugs/open/discarding-leader-votes-timely.md)
 - [A drop frees no space while another participant is stalled](bugs/open/drop-waits-for-disk-space.md)
 - [A dump can have a range without its partition (open)](bugs/open/dump-has-later-range.md)
 - [An error at Sync breaks psycopg's pipeline (narrowed)](bugs/open/error-at-sync-breaks-psycopg-pipeline.md)

@@ -80,3 +80,5 @@ A guarded upsert, a blind `UPDATE` and `ON CONFLICT DO NOTHING` report a count t
 | The coordinator never aborts after it has sent all prepares | One participant without a majority would block all others, which takes two failures |
 | A thread of each session repeats the commit | It cannot know what the session's own loop has received, so it would repeat every commit of an idle session |
 | A new leader asks the home for its undecided prepares at once | A fence aborts the attempts that are still voting, which is when takeovers happen |
+
+A review suspected that a leader which discards the writes of a dropped tablet reports an unchecked vote as timely. It answers every prepare with an unknown outcome, which `tablet_state_test.cc` shows.
