@@ -65,6 +65,7 @@ The same against 0.6.0, with 12 million rows for 20 s, on a70c317f:
 ## On 60 machines
 
 [There](../results/full-size-with-deferred-issue.md), the last server's wait for writes fell to 0.5 ms, but a short alternating run showed no faster queries, and slower writes.
+[A longer one](../results/full-size-with-shared-threads.md) on a warm cluster gave 48/145 ms against 61/731, and 61/159 against 55/220 for the writes.
 
 ## What remains
 

@@ -9,6 +9,6 @@
 
 **Cause.** Each gateway loads each customer's first rows from all servers, at about 2 ms on each. A server that has lost half of its CPU time, or leads twice its share, then has a queue.
 
-**Fix.** The rounds of views have since got their own share of the scan threads, and combined lookups count as one read. Neither reduces the loads, which should read many slices in one pass, and on the least busy replica.
+**Fix.** The rounds of views have since got their own share of the scan threads, and combined lookups count as one read. [With both](../../results/full-size-with-shared-threads.md), less is rejected, and the dashboards wait for 8 to 28 s if they share a small pool of connections. Neither reduces the loads, which should read many slices in one pass, and on the least busy replica.
 
 **Test.** None. `bench/server_share.cc` measures one server's share.
