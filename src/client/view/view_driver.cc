@@ -252,7 +252,9 @@ void ViewDriver::schedule_task() {
 
 void ViewDriver::start_task() {
   is_task_scheduled_ = false;
-  if (observer_ == nullptr) return;
+  // take_items can schedule this call before its own task takes the view. That task's end repeats
+  // it.
+  if (observer_ == nullptr || view_ == nullptr) return;
   running_items_ = std::exchange(submitted_items_, {});
   take_items();
   if (running_items_.empty()) return;
